@@ -34,10 +34,12 @@ void Owner::tick(Instant now) {
   tell_of_job_age(now);
   if (!engine_.directory().self().agent_id.rejoined()) tell_of_rejoins();
   tell_of_stop();
+  tell_of_team();
   pulse(now);
 }
 
 void Owner::tell_of_ending() {
+  tell_of_team();
   send(engine_.job_ending());
 }
 
@@ -65,6 +67,11 @@ void Owner::tell_of_stop() {
   if (send(order)) told_stop_ = order;
 }
 
+void Owner::tell_of_team() {
+  const wire::TeamNews news = engine_.team_news();
+  if (news != told_team_news_ && send(news)) told_team_news_ = news;
+}
+
 void Owner::tell_of_ending_so_far() {
   wire::JobEnding ending = engine_.job_ending();
   ending.provisional = 1;
@@ -89,6 +96,8 @@ bool Owner::hear() {
     } else if (packet.size() == sizeof(wire::StopOrder)) {
       // The ranks of a start that has been replaced are bound to fail.
       if (!engine_.successor()) engine_.order_stop(take<wire::StopOrder>(packet)->status);
+    } else if (packet.size() == sizeof(wire::TeamNews)) {
+      engine_.note_team_news(take<wire::TeamNews>(packet).value());
     } else if (const auto exit = take<wire::RankExit>(packet)) {
       engine_.rank_exited(*exit);
     }

@@ -31,6 +31,7 @@ class Owner {
   void tell_of_job_age(Instant now);
   void tell_of_rejoins();
   void tell_of_stop();
+  void tell_of_team();
   void pulse(Instant now);
 
   const Descriptor& socket_;
@@ -39,6 +40,7 @@ class Owner {
   Instant told_beginning_;
   std::set<wire::MachineId> told_rejoins_;
   wire::StopOrder told_stop_;
+  wire::TeamNews told_team_news_;
   wire::JobEnding told_ending_;
   Instant pulsed_at_;
   bool has_finished_ = false;

@@ -27,27 +27,6 @@ bool has_address_space_limit() {
   return address_space_limit() != UINT64_MAX;
 }
 
-/// The next caller of this user's, and its process. Turning strangers away takes a thread, so it is
-/// done for many at a time, or a flood of them would hold up the ranks that queue behind.
-std::pair<Descriptor, pid_t> accept_past_strangers(const Descriptor& listener) {
-  constexpr std::size_t strangers_at_a_time = 64;
-  std::pair<Descriptor, pid_t> caller;
-  std::vector<Descriptor> strangers;
-  pollfd waiting{listener.get(), POLLIN};
-  // The listener blocks.
-  while (!caller.first && strangers.size() < strangers_at_a_time && ::poll(&waiting, 1, 0) > 0) {
-    Descriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (!socket) break;
-    if (const auto process = ipc::trusted_peer(socket)) {
-      caller = {std::move(socket), *process};
-    } else {
-      strangers.push_back(std::move(socket));
-    }
-  }
-  ipc::close_without_waiting(std::move(strangers));
-  return caller;
-}
-
 }  // namespace
 
 Session::Session(Descriptor local_socket, Descriptor process_handle, Mapping channel_memory,
@@ -212,7 +191,7 @@ void Sessions::stop_listening() {
 void Sessions::greet_applicant() {
   // A caller that can't even be accepted would wait in vain, and wake this thread without end.
   if (!has_descriptor_left()) spare_ = {};
-  auto [socket, process] = accept_past_strangers(listener_);
+  auto [socket, process] = ipc::accept_past_strangers(listener_);
   if (!socket) return;
   const wire::AttachChallenge challenge{.agent_process = ::getpid(),
                                         .nonce = random_value<Nonce>()};

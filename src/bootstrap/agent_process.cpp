@@ -96,6 +96,8 @@ bool OwnedAgent::hear(AgentNews& news) const {
       news.rejoined.push_back(take<wire::Rejoin>(packet)->machine);
     } else if (length == sizeof(wire::StopOrder)) {
       news.stop = take<wire::StopOrder>(packet).value();
+    } else if (length == sizeof(wire::TeamNews)) {
+      news.team = take<wire::TeamNews>(packet).value();
     } else if (length == sizeof(wire::Pulse)) {
       news.ran_at = std::max(news.ran_at, take<wire::Pulse>(packet)->at);
     }

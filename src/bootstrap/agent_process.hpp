@@ -9,6 +9,7 @@
 #include "os/socket.hpp"
 #include "wire/job_table.hpp"
 #include "wire/stop_order.hpp"
+#include "wire/team_news.hpp"
 
 namespace orrery::bootstrap {
 
@@ -48,6 +49,7 @@ struct AgentNews {
   std::optional<wire::JobEnding> ending;
   std::vector<wire::MachineId> rejoined;
   wire::StopOrder stop;
+  wire::TeamNews team;
   Instant heard_at;  ///< When the latest packet was read.
   Instant ran_at;    ///< The latest time at which the agent is known to have run.
 };

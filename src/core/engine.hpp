@@ -179,6 +179,8 @@ class Engine final : LinkObserver {
   /// The engine only carries the order to stop. To obey it is the launcher's business.
   void order_stop(std::uint8_t status) { detector_.order_stop(status); }
   [[nodiscard]] wire::StopOrder stop_order() const { return detector_.stop_order(); }
+  void note_team_news(const wire::TeamNews& news) { detector_.note_team_news(news); }
+  [[nodiscard]] wire::TeamNews team_news() const { return detector_.team_news(); }
   /// A host that waits for this to be false as well has the order reach machines in a short cut.
   [[nodiscard]] bool stop_may_reach_more() const { return detector_.stop_may_reach_more(); }
 

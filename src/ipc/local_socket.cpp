@@ -1,5 +1,6 @@
 #include "ipc/local_socket.hpp"
 
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -61,6 +62,25 @@ Outcome<pid_t> trusted_peer(const Descriptor& socket) {
   }
   if (peer.uid != ::geteuid()) return failure("the local peer belongs to user {}", peer.uid);
   return peer.pid;
+}
+
+std::pair<Descriptor, pid_t> accept_past_strangers(const Descriptor& listener) {
+  constexpr std::size_t strangers_at_a_time = 64;
+  std::pair<Descriptor, pid_t> caller;
+  std::vector<Descriptor> strangers;
+  pollfd waiting{listener.get(), POLLIN};
+  // The listener blocks.
+  while (!caller.first && strangers.size() < strangers_at_a_time && ::poll(&waiting, 1, 0) > 0) {
+    Descriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) break;
+    if (const auto process = trusted_peer(socket)) {
+      caller = {std::move(socket), *process};
+    } else {
+      strangers.push_back(std::move(socket));
+    }
+  }
+  close_without_waiting(std::move(strangers));
+  return caller;
 }
 
 Outcome<> send_packet(const Descriptor& socket, ByteView packet, std::span<const int> descriptors) {

@@ -18,6 +18,9 @@ Outcome<Descriptor> connect_locally(std::string_view name, Duration patience = {
 
 /// The process at the other end, provided that it runs as this user.
 Outcome<pid_t> trusted_peer(const Descriptor& socket);
+/// The next caller of this user's, and its process. Turning strangers away takes a thread, so it is
+/// done for many at a time, or a flood of them would hold up the ranks that queue behind.
+std::pair<Descriptor, pid_t> accept_past_strangers(const Descriptor& listener);
 
 Outcome<> send_packet(const Descriptor& socket, ByteView packet,
                       std::span<const int> descriptors = {});

@@ -45,6 +45,7 @@ Outcome<> AgentSupervisor::replace(const std::vector<wire::RankExit>& over) {
   untold_ = over;
   untold_.insert(untold_.begin(), wire::start_signal);
   untold_pauses_ = stopped_;
+  told_team_news_ = {};
   const std::uint8_t stop_status = news_.stop.status != 0 ? news_.stop.status : ordered_status_;
   if (stop_status != 0) untold_stop_ = {stop_status};
   return start().map([this] { flush(); });
@@ -99,6 +100,12 @@ void AgentSupervisor::tell(const wire::RankPause& pause) {
   flush();
 }
 
+void AgentSupervisor::tell(const wire::TeamNews& news) {
+  if (finished_) return;
+  own_team_news_ = news;
+  flush();
+}
+
 void AgentSupervisor::finish() {
   finished_ = true;
   flush();
@@ -126,6 +133,8 @@ void AgentSupervisor::flush() {
   if (!agent_.owner || retry_is_due_) return;
   if (untold_stop_ && !send(bytes_of(*untold_stop_))) return;
   untold_stop_.reset();
+  if (told_team_news_ != own_team_news_ && !send(bytes_of(own_team_news_))) return;
+  told_team_news_ = own_team_news_;
   for (; !untold_.empty(); untold_.pop_back()) {
     if (!send(bytes_of(untold_.back()))) return;
   }

@@ -30,6 +30,9 @@ class AgentSupervisor {
 
   void tell(const wire::RankExit& exit);
   void tell(const wire::RankPause& pause);
+  /// Its successors are told too.
+  void tell(const wire::TeamNews& news);
+  [[nodiscard]] const wire::TeamNews& team_news() const { return news_.team; }
   /// No rank will run again. The agent exits once the other machines no longer need it.
   void finish();
   /// Has the agent tell the other machines.
@@ -64,6 +67,8 @@ class AgentSupervisor {
   std::set<wire::Slot> stopped_;
   std::set<wire::Slot> untold_pauses_;  ///< They are of later processes than the untold exits.
   std::optional<wire::StopOrder> untold_stop_;
+  wire::TeamNews own_team_news_;
+  wire::TeamNews told_team_news_;
   std::uint8_t ordered_status_ = 0;
   bool finished_ = false;
   pid_t dismissed_ = 0;

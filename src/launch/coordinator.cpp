@@ -55,8 +55,9 @@ int Coordinator::status() const {
   if (signal_status_ != 0) return signal_status_;
   if (hub_ && hub_->first_failure()) return hub_->first_failure()->status;
   for (const auto& [machine, status] : machine_failures_) {
-    // A team has done without a machine whose own process was killed.
-    if (plan_.on_one_host() && hub_->team_has_finished() && status > exit_status::of_signal(0))
+    // A team has done without a machine whose own process was killed, or has broken down.
+    if (plan_.on_one_host() && hub_->team_has_finished() &&
+        (status > exit_status::of_signal(0) || !hub_->has_said_goodbye(machine)))
       continue;
     // The machine that has told of the successor answers for it. A real one answers for itself.
     if (!plan_.on_one_host() || !hub_->has_been_replaced(machine)) return status;
@@ -104,7 +105,8 @@ void Coordinator::open_hub() {
     if (signal_status_ == 0) report(reason + "; stopping the job");
   };
   hub_.emplace(*loop_, plan_, std::move(meeting_point_),
-               Hub::Owner{[this] { on_stop(); }, on_blame});
+               Hub::Owner{[this] { on_stop(); }, on_blame,
+                          [this] { Machine::keep_waking_stragglers(*clock_); }});
   for (Descriptor& socket : std::exchange(machine_sockets_, {})) {
     hub_->admit_local(std::move(socket));
   }

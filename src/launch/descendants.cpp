@@ -46,10 +46,10 @@ void suspend_children(pid_t parent, Instant deadline) {
   }
 }
 
-void resume_children(pid_t parent) {
+void resume_children(pid_t parent, bool (*is_chosen)(pid_t)) {
   for (const pid_t child : children_of(parent)) {
-    resume_children(child);
-    if (!is_traced(child)) ::kill(child, SIGCONT);
+    resume_children(child, is_chosen);
+    if (is_chosen(child) && !is_traced(child)) ::kill(child, SIGCONT);
   }
 }
 
@@ -75,7 +75,11 @@ void suspend_descendants() {
 }
 
 void resume_descendants() {
-  resume_children(::getpid());
+  resume_children(::getpid(), [](pid_t /*process*/) { return true; });
+}
+
+void wake_stopped_descendants() {
+  resume_children(::getpid(), [](pid_t process) { return !runs(process); });
 }
 
 }  // namespace orrery::launch

@@ -19,5 +19,7 @@ std::vector<pid_t> children_of(pid_t parent);
 void suspend_descendants();
 /// For before they are sent SIGCONT.
 void resume_descendants();
+/// The same, but those that run get no signal.
+void wake_stopped_descendants();
 
 }  // namespace orrery::launch

@@ -96,13 +96,16 @@ void Hub::hear(Member& member, Message message) {
   if (message.kind == stop) this->stop(message.as_failure());
   if (message.kind == finished) {
     member.finished = true;
+    check_last_work(member);
     give_verdict_if_all_have_finished();
   }
   if (state_ != State::running) return;
   if (message.kind == ready && ++ready_ == seats_.size()) broadcast({ready});
-  if (message.kind == team_finished && !std::exchange(team_has_finished_, true)) {
-    broadcast({team_finished});
+  // A team takes a machine back after any pause, and on one host its death closes its link.
+  if (message.kind == ready && member.local && plan_.options.on_failure == FailurePolicy::recover) {
+    member.link->outlast_any_silence();
   }
+  if (message.kind == team_news) hear_of_team(member, message.as_team_news());
   if (message.kind == fence_broken) break_fences();
   if (message.kind == rejoined) dismiss(message.body);
   if (message.kind == fence) add_to_fence(member, std::move(message));
@@ -125,9 +128,24 @@ void Hub::lose(Member& member) {
       stop({.reason = fmt::format("machine {} is gone", member.join->agent_id.machine.value),
             .at = Clock::now() - member.link->silence()});
     }
+    check_last_work(member);
     break_fences();
   }
   give_verdict_if_all_have_finished();
+}
+
+void Hub::hear_of_team(Member& member, const wire::TeamNews& news) {
+  member.does_last_work = news.does_last_work != 0;
+  if (news.fate <= team_fate_) return;
+  if (std::exchange(team_fate_, news.fate) == wire::TeamFate::running) owner_.on_team_ending();
+  broadcast(Message::of({team_fate_}));
+}
+
+/// The machine will say no more, so its ranks should have ended by themselves.
+void Hub::check_last_work(Member& member) {
+  if (!std::exchange(member.does_last_work, false) || state_ != State::running) return;
+  note({.reason = fmt::format("machine {} was lost after the team had finished, with ranks at work",
+                              member.join->agent_id.machine.value)});
 }
 
 /// The job ignores a start that has been replaced. So its ranks are bound to fail, which must

@@ -20,6 +20,8 @@ class Hub {
     std::function<void()> on_stop;
     /// Follows `on_stop`, when it is known which failure came first.
     std::function<void(const std::string& reason)> on_blame;
+    /// The team has ended for some process.
+    std::function<void()> on_team_ending;
   };
 
   /// `meeting_point` is empty on one host.
@@ -32,7 +34,7 @@ class Hub {
   void say_goodbye(bool ended_well);
 
   [[nodiscard]] const std::optional<Failure>& first_failure() const { return first_failure_; }
-  [[nodiscard]] bool team_has_finished() const { return team_has_finished_; }
+  [[nodiscard]] bool team_has_finished() const { return team_fate_ == wire::TeamFate::finished; }
   /// Whether all that it said has arrived wherever it is still wanted.
   [[nodiscard]] bool flushed() const;
   [[nodiscard]] bool has_local_links() const;
@@ -49,6 +51,7 @@ class Hub {
     std::uint32_t connection = 0;  ///< Rises with each dial.
     std::optional<Join> join;      ///< Set once it has a seat.
     std::optional<std::vector<std::byte>> fence_part;
+    bool does_last_work = false;
     bool finished = false;
     bool said_goodbye = false;
     bool gone = false;
@@ -60,6 +63,8 @@ class Hub {
   void hear(Member& member, Message message);
   void lose(Member& member);
   void dismiss(ByteView body);
+  void hear_of_team(Member& member, const wire::TeamNews& news);
+  void check_last_work(Member& member);
 
   [[nodiscard]] Outcome<Join> check_join(const Member& member, ByteView body) const;
   void seat(Member& member, ByteView body);
@@ -90,7 +95,7 @@ class Hub {
   std::size_t fence_parts_ = 0;
   std::int32_t fence_protocol_ = 0;  ///< Of those parts.
   bool fences_broken_ = false;
-  bool team_has_finished_ = false;
+  wire::TeamFate team_fate_{};
   std::optional<Failure> first_failure_;
   std::optional<Failure> cause_of_stop_;  ///< The first of the failures that stop the job.
   bool decided_ = false;                  ///< Every machine had finished, or was gone.

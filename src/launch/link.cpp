@@ -68,6 +68,17 @@ Failure Message::as_failure() const {
   return {status, std::string(reinterpret_cast<const char*>(body.data()), body.size()), at};
 }
 
+Message Message::of(const wire::TeamNews& news) {
+  const ByteView bytes = bytes_of(news);
+  return {.kind = Kind::team_news, .body = {bytes.begin(), bytes.end()}};
+}
+
+wire::TeamNews Message::as_team_news() const {
+  ByteView bytes = body;
+  const auto news = take<wire::TeamNews>(bytes);
+  return news && news->fate <= wire::TeamFate::finished ? *news : wire::TeamNews{};
+}
+
 Frame encode(const Message& message) {
   const Header header{message.kind, message.status, message.at};
   auto frame = std::make_shared<std::vector<std::byte>>(sizeof(wire::RecordHeader) +
@@ -125,7 +136,7 @@ void Link::tick() {
     queue_pulse(acknowledged_ + unacknowledged_.size());
     write_some();
   }
-  if (peer_ == Peer::parent) return;
+  if (peer_ == Peer::parent || outlasts_silence_) return;
   silence_ += pulse_interval;
   if (peer_ == Peer::remote && clock_leads_.empty()) return;
   if (patience_) *patience_ -= pulse_interval;

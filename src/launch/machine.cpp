@@ -113,7 +113,7 @@ void Machine::start_ranks() {
   watch_agent(0s);
   const ProcessLock turn = ProcessLock::at_spawning(place_.id.value);
   if (recovers()) {
-    if (const auto listens = listen_for_team_notes(); !listens)
+    if (const auto listens = team_notes_.listen(); !listens)
       return fail({.reason = listens.error()});
   }
   if (SingletonWatch::is_needed(plan_)) {
@@ -220,8 +220,8 @@ void Machine::on_message(std::optional<Message> message) {
     mpi_->finish_fence(std::move(message->body));
   } else if (message->kind == fence_broken && mpi_ && !stopping) {
     mpi_->finish_fence(std::nullopt);
-  } else if (message->kind == team_finished) {
-    on_team_finished();
+  } else if (message->kind == team_news) {
+    learn_of_team(message->as_team_news().fate);
   } else if (message->kind == stop) {
     pass_stop_on(message->status);
     stop_for(message->as_failure());
@@ -293,7 +293,7 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
   rank.errors.drain();
   const bool in_mpi = mpi_ && mpi_->is_connected(rank.slot);
   const bool failed = !ending.clean() || in_mpi;
-  read_team_notes();
+  team_notes_.read();
   const bool restarts = !ending.clean() && (plan_.options.on_failure == FailurePolicy::restart ||
                                             replaces_for_team(rank));
   const Failure failure = failure_of(rank, ending);
@@ -320,9 +320,14 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
       break;
     case FailurePolicy::recover:
       if (restarts) break;
-      status_of_last_loss_ = failure.status;
-      if (counts) carry_on_after(failure, "");
-      if (!rank.team_ending && !rank.asked) report(failure.reason + "; carrying on");
+      if (counts) {
+        carry_on_after(failure, "");
+      } else if (rank.team_fate != wire::TeamFate::running) {
+        status_after_giving_up_ = failure.status;
+      } else if (!rank.asked) {
+        status_of_last_loss_ = failure.status;
+        report(failure.reason + "; carrying on");
+      }
       return retire(rank, exit);
   }
   report(failure.reason + "; restarting it");
@@ -404,6 +409,7 @@ void Machine::replace_agent() {
 
 void Machine::retire(RankProcess& rank, const wire::RankExit& exit) {
   rank.over = exit;
+  if (recovers()) learn_of_team(team_.fate);
   finish_watch_if_needless();
   check_mpi_can_begin();
   if (mpi_ && state_ == State::running) mpi_->lose_rank();

@@ -16,8 +16,8 @@
 #include "launch/mpi/singleton_watch.hpp"
 #include "launch/output.hpp"
 #include "launch/restart_budget.hpp"
+#include "launch/team_notes.hpp"
 #include "launch/verdict.hpp"
-#include "wire/team_note.hpp"
 
 namespace orrery::launch {
 
@@ -25,6 +25,12 @@ class Machine {
  public:
   /// How long its agent may take to pass an order to stop on. It outlasts the wait for a cut.
   static constexpr Duration longest_passing_on = Link::silence_limit + 5s;
+  /// Ranks pass the end of their team on for this long. One that hasn't heard by then never will.
+  static constexpr Duration straggler_patience = 5s;
+
+  /// For when the team has ended for some process, after which one that stays stopped would hold
+  /// the job up for ever. It is woken and not killed, as the team may yet go on with it.
+  static void keep_waking_stragglers(JobClock& clock);
 
   Machine(const JobPlan& plan, const LocalMachine& place, Seat seat, SingletonWatcher watcher);
 
@@ -54,7 +60,7 @@ class Machine {
     OutputStream errors;
     RestartBudget restarts;
     std::optional<wire::RankExit> over;  ///< Set once it will not run again.
-    std::optional<wire::TeamNote::Kind> team_ending;
+    wire::TeamFate team_fate{};          ///< As it has said itself.
     bool began_mpi = false;
     bool speaks_pmi = false;
     bool has_last_words = false;  ///< While a stop waits for its filter.
@@ -106,10 +112,11 @@ class Machine {
 
   // machine_team.cpp
   [[nodiscard]] bool recovers() const { return plan_.options.on_failure == FailurePolicy::recover; }
-  Outcome<> listen_for_team_notes();
   void introduce_team(bootstrap::Environment& environment) const;
-  void read_team_notes();
-  void on_team_finished();
+  void on_team_note(const wire::TeamNote& note);
+  /// Also passes on whatever has changed of `team_`.
+  void learn_of_team(wire::TeamFate fate);
+  void end_stragglers();
   /// Whether its failure is left to the team, and so is none of the job's.
   [[nodiscard]] bool is_expendable(const RankProcess& rank) const;
   /// Whether the failed rank is to be started again for its team. That spends one of its restarts.
@@ -193,11 +200,12 @@ class Machine {
   bool told_hub_all_ = false;
   bool explained_ = false;
   bool output_is_lost_ = false;
-  PipeEnds team_notes_;
-  bool team_has_finished_ = false;
+  TeamNotes team_notes_{loop_, std::bind_front(&Machine::on_team_note, this)};
+  wire::TeamNews team_;
   bool has_withdrawn_from_team_ = false;
   bool has_told_why_team_failed_ = false;
   int status_of_last_loss_ = exit_status::failed;
+  int status_after_giving_up_ = exit_status::failed;
   bool over_ = false;  ///< Only the output is left.
 };
 

@@ -30,6 +30,7 @@ void Machine::tell_hub(const Message& message) const {
 
 void Machine::act_on_agents_news() {
   for (const wire::MachineId machine : agent_.take_rejoined()) on_rejoin(machine);
+  if (agent_.team_news().fate > team_.fate) learn_of_team(agent_.team_news().fate);
   const int status = agent_.stop_order().status;
   if (status == 0 || state_ == State::stopping) return;
   passes_stop_on_ = true;
@@ -249,9 +250,10 @@ void Machine::watch_agent(Duration silence) {
 
 /// The agents have ended the job. Once it is known to have failed, the hub has only the order of
 /// the failures to add, which is not worth waiting for a machine that is gone or has been replaced.
+/// Nor is a team's fate, which the agents know too.
 void Machine::await_verdict() {
   loop_.after(verdict_patience, [this] {
-    if (verdict_.failure() && !stops_at_failure()) return verdict_.give_up_hub();
+    if (recovers() || (verdict_.failure() && !stops_at_failure())) return verdict_.give_up_hub();
     await_verdict();
   });
 }

@@ -1,75 +1,73 @@
-// The policy `recover`: the job's fate is its team's, which the ranks tell of through a pipe.
+// The policy `recover`: the job's fate is its team's. The ranks tell their launchers of that, which
+// pass it on through the hub and through their agents.
 //
 // A process that fails before its team has ended is started again, or done without, and doesn't
 // count against the job. The job succeeds if the team has finished, and no rank fails after that.
-#include <fcntl.h>
-
 #include <csignal>
 
+#include "launch/descendants.hpp"
 #include "launch/machine.hpp"
 
 namespace orrery::launch {
-namespace {
 
-/// Ranks pass the end of their team on for this long. One that hasn't heard by then never will.
-constexpr Duration straggler_patience = 5s;
+using wire::TeamFate;
 
-}  // namespace
-
-Outcome<> Machine::listen_for_team_notes() {
-  return create_pipe(O_NONBLOCK).map([this](PipeEnds pipe) {
-    team_notes_ = std::move(pipe);
-    loop_.watch(team_notes_.read, [this] { read_team_notes(); });
-  });
-}
-
-/// A path reaches a program also behind a wrapper that closes the descriptors that it inherits.
 void Machine::introduce_team(bootstrap::Environment& environment) const {
   environment.remove(wire::team_notes_variable);
   environment.set(wire::spare_machines_variable, std::to_string(plan_.options.spare_machines));
-  if (!recovers()) return;
-  environment.set(wire::team_notes_variable,
-                  fmt::format("/proc/{}/fd/{}", ::getpid(), team_notes_.write.get()));
+  if (recovers()) environment.set(wire::team_notes_variable, team_notes_.name());
 }
 
-void Machine::read_team_notes() {
-  using enum wire::TeamNote::Kind;
-  wire::TeamNote note;
-  while (team_notes_.read && ::read(team_notes_.read.get(), &note, sizeof(note)) == sizeof(note)) {
-    note.text.back() = '\0';
-    const auto rank = std::ranges::find(ranks_, note.rank, &RankProcess::rank);
-    if (rank == ranks_.end()) continue;
-    if (note.kind == recovered) {
-      report(note.text.data());
-      continue;
-    }
-    rank->team_ending = note.kind;
-    if (note.kind == finished) {
-      if (!team_has_finished_) tell_hub({Message::Kind::team_finished});
-      on_team_finished();
-    } else if (!std::exchange(has_told_why_team_failed_, true)) {
-      report(fmt::format("machine {} gives up: {}", place_.id.value, note.text.data()));
-    }
+void Machine::on_team_note(const wire::TeamNote& note) {
+  const auto rank = std::ranges::find(ranks_, note.rank, &RankProcess::rank);
+  if (rank == ranks_.end()) return;
+  if (note.fate == TeamFate::running) return report(note.text.data());
+  if (note.fate != TeamFate::finished && !std::exchange(has_told_why_team_failed_, true)) {
+    report(fmt::format("machine {} gives up: {}", place_.id.value, note.text.data()));
+  }
+  // The failure of a further team is one of a rank that has heard of the finish.
+  rank->team_fate = std::max(rank->team_fate, note.fate);
+  learn_of_team(note.fate);
+}
+
+void Machine::learn_of_team(TeamFate fate) {
+  const auto does_last_work = [](const RankProcess& rank) {
+    return rank.team_fate == TeamFate::finished && !rank.over;
+  };
+  const wire::TeamNews before = std::exchange(
+      team_, {std::max(team_.fate, fate), std::ranges::any_of(ranks_, does_last_work)});
+  if (team_ == before) return;
+  agent_.tell(team_);
+  tell_hub(Message::of(team_));
+  if (team_.fate == before.fate) return;
+  if (team_.fate >= TeamFate::failed)
+    clock_.after(straggler_patience, [this] { end_stragglers(); });
+  if (before.fate == TeamFate::running && !plan_.hosts_meeting()) keep_waking_stragglers(clock_);
+}
+
+void Machine::end_stragglers() {
+  team_notes_.read();
+  const TeamFate heard = team_.fate == TeamFate::finished ? team_.fate : TeamFate::given_up;
+  for (RankProcess& rank : ranks_) {
+    if (!rank.over && rank.team_fate < heard) ask_to_end(rank, SIGTERM);
   }
 }
 
-void Machine::on_team_finished() {
-  if (std::exchange(team_has_finished_, true)) return;
-  clock_.after(straggler_patience, [this] {
-    read_team_notes();
-    for (RankProcess& rank : ranks_) {
-      if (!rank.over && is_expendable(rank)) ask_to_end(rank, SIGTERM);
-    }
+void Machine::keep_waking_stragglers(JobClock& clock) {
+  clock.after(straggler_patience, [&clock] {
+    wake_stopped_descendants();
+    keep_waking_stragglers(clock);
   });
 }
 
 bool Machine::is_expendable(const RankProcess& rank) const {
-  return recovers() && rank.team_ending != wire::TeamNote::Kind::finished;
+  return recovers() && rank.team_fate != TeamFate::finished;
 }
 
 bool Machine::replaces_for_team(RankProcess& rank) {
-  return recovers() && !team_has_finished_ && !has_withdrawn_from_team_ && !rank.team_ending &&
-         !rank.began_mpi && rank.restarts.spend(Clock::now());
+  return recovers() && team_.fate < TeamFate::failed && !has_withdrawn_from_team_ &&
+         rank.team_fate == TeamFate::running && !rank.began_mpi &&
+         rank.restarts.spend(Clock::now());
 }
 
 void Machine::lose_unstarted(RankProcess& rank, const Failure& failure) {
@@ -89,12 +87,19 @@ void Machine::withdraw_from_team(const std::string& reason) {
 }
 
 std::optional<Failure> Machine::team_failure() const {
-  if (auto failure = verdict_.failure(); failure || team_has_finished_) return failure;
+  if (auto failure = verdict_.failure()) return failure;
+  if (team_.fate == TeamFate::finished) {
+    // A machine may be lost to this one alone. The hub knows, of those that came to the meeting.
+    const bool hub_knows = (plan_.on_one_host() || verdict_.hub_has_decided()) && !knows_of_rejoin_;
+    if (hub_knows || agent_.team_news().last_work_is_lost == 0) return std::nullopt;
+    return Failure{.reason = "a machine was lost after the team had finished, with ranks at work"};
+  }
   if (has_withdrawn_from_team_) {
     return Failure{exit_status::of_signal(SIGKILL),
                    fmt::format("machine {} has left the job", place_.id.value)};
   }
-  return Failure{status_of_last_loss_, "the job has ended before any team has finished"};
+  return Failure{team_.fate == TeamFate::running ? status_of_last_loss_ : status_after_giving_up_,
+                 "the job has ended before any team has finished"};
 }
 
 }  // namespace orrery::launch

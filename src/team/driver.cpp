@@ -36,11 +36,11 @@ Environment environment_for(JobHost& host, const TeamPlan& plan) {
 
 }  // namespace
 
-Driver::Driver(Job job, Group all_ranks, const TeamPlan& plan)
+Driver::Driver(Job job, Group all_ranks, const TeamPlan& plan, Descriptor launcher)
     : self_(all_ranks.rank()),
       host_(std::move(job), std::move(all_ranks), plan.checkpoint_bytes),
       member_(environment_for(host_, plan)),
-      reporter_(host_.job()) {}
+      reporter_(host_.job(), std::move(launcher)) {}
 
 Result<> Driver::start() {
   const auto started = thread_.start(
@@ -53,7 +53,7 @@ void Driver::stop() {
   {
     const Lock lock(mutex_);
     stopping_ = true;
-    if (member_.view()->has_participant(self_)) member_.revoke();
+    member_.leave();
     poll_soon();
   }
   thread_.join();
@@ -109,6 +109,7 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   auto shard = host_.store().make({label.step, label.last, state.size()});
   if (!shard) {
     host_.trouble = shard.error().message();
+    member_.note_cramped(self_);
     return tl::unexpected(shard.error());
   }
 
@@ -132,7 +133,9 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
 Result<std::uint64_t> Driver::agree(Attempt& attempt, std::uint64_t bits) {
   const View& view = *attempt.view;
   Agreement agreement{view.number, ++attempt.agreements, bits};
-  if (reach(attempt, agreement)) return agreement.bits;
+  if (rank::within_memory(Operation::group, [&] { return reach(attempt, agreement); })) {
+    return agreement.bits;
+  }
   revoke(view);
   Lock lock(mutex_);
   progress_.wait(lock, [&] { return has_ended() || member_.view()->number > view.number; });
@@ -229,12 +232,14 @@ bool Driver::is_current(const View& view) const {
 
 /// A holder keeps two checkpoints of each slot that it serves. Each slot stays within its share of
 /// the budget of each of its holders, so no holder ever has to refuse a shard.
-Result<> Driver::check_budget(const View& view, std::size_t length) const {
+Result<> Driver::check_budget(const View& view, std::size_t length) {
   const auto shares = [&](Rank holder) { return 2 * view.duties[holder.value].holds.size(); };
   const auto budget = [&](Rank holder) { return view.entries[holder.value].checkpoint_bytes; };
   const auto room = [&](Rank holder) { return budget(holder) / shares(holder); };
   const Rank tightest = std::ranges::min(view.holders[view.duties[self_.value].slot], {}, room);
   if (length <= room(tightest)) return {};
+  const Rank roomiest = std::ranges::max(view.members, {}, budget);
+  if (length <= budget(roomiest) / shares(tightest)) member_.note_cramped(tightest);
   return error(Operation::group, Cause::try_again,
                fmt::format("saving {} bytes needs a checkpoint_bytes of {}, and the plan has {} at "
                            "rank {} of the job",

@@ -37,7 +37,7 @@ struct Attempt {
 class Driver : public std::enable_shared_from_this<Driver> {
  public:
   /// The plan has no defaults left in it.
-  Driver(Job job, Group all_ranks, const TeamPlan& plan);
+  Driver(Job job, Group all_ranks, const TeamPlan& plan, Descriptor launcher);
 
   /// Whether this is a forked child, which lacks the thread, and must neither call nor destroy
   /// this.
@@ -66,7 +66,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
   void publish_confirmed_step();
   [[nodiscard]] bool is_current(const View& view) const;
   [[nodiscard]] bool has_ended() const { return stopping_ || member_.outcome() != Ending::running; }
-  [[nodiscard]] Result<> check_budget(const View& view, std::size_t length) const;
+  [[nodiscard]] Result<> check_budget(const View& view, std::size_t length);
   [[nodiscard]] tl::unexpected<Error> revoked(const View& view) const;
   [[nodiscard]] tl::unexpected<Error> ended() const;
 

@@ -90,6 +90,7 @@ void JobHost::advance_transfers(Member& member) {
   const auto arrivals = current_->poll(store_);
   if (!arrivals) {
     note(arrivals.error());
+    if (arrivals.error().operation == Operation::allocate) member.note_cramped(job_.world().rank());
     return member.revoke();
   }
   for (const auto& [id, shard] : *arrivals) {

@@ -1,10 +1,10 @@
 #include "team/reports.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <cstdlib>
+
+#include "ipc/local_socket.hpp"
 
 namespace orrery::team {
 namespace {
@@ -49,18 +49,17 @@ std::string explain(const Member& member, const std::string& trouble) {
   return trouble.empty() ? text : fmt::format("{} (the last error here: {})", text, trouble);
 }
 
-Reporter::Reporter(const Job& job) : job_(job) {
-  // It is opened for reading too, so that a launcher's death can't raise SIGPIPE here.
-  if (const char* path = std::getenv(wire::team_notes_variable)) {
-    launcher_ = Descriptor(::open(path, O_RDWR | O_CLOEXEC));
-  }
+Outcome<Descriptor> reach_launcher() {
+  const char* name = std::getenv(wire::team_notes_variable);
+  return name != nullptr ? ipc::connect_locally(name) : Descriptor();
 }
 
 void Reporter::observe(const Member& member, Instant now, const std::string& trouble) {
-  using enum wire::TeamNote::Kind;
+  using enum wire::TeamFate;
   if (member.outcome() != Ending::running) {
     if (std::exchange(has_told_end_, true)) return;
-    return tell(member.outcome() == Ending::finished ? finished : gave_up,
+    const wire::TeamFate failure = is_agreed(member.outcome()) ? failed : given_up;
+    return tell(member.outcome() == Ending::finished ? finished : failure,
                 explain(member, trouble));
   }
   const View& view = *member.view();
@@ -76,7 +75,7 @@ void Reporter::observe(const Member& member, Instant now, const std::string& tro
   figures_.clear();
   if (!speaks || view.number == 1) return;
   post_figures();
-  tell(recovered, describe(recoveries_.front()));
+  tell(running, describe(recoveries_.front()));
 }
 
 void Reporter::note_recovery(const View& view, Duration took) {
@@ -116,11 +115,11 @@ std::string Reporter::describe(const wire::TeamRecovery& recovery) const {
                      recovery.size);
 }
 
-void Reporter::tell(wire::TeamNote::Kind kind, const std::string& text) const {
+void Reporter::tell(wire::TeamFate fate, const std::string& text) const {
   if (!launcher_) return;
-  wire::TeamNote note{kind, job_.world().rank()};
+  wire::TeamNote note{.fate = fate, .rank = job_.world().rank()};
   text.copy(note.text.data(), note.text.size() - 1);
-  [[maybe_unused]] const auto written = ::write(launcher_.get(), &note, sizeof(note));
+  (void)ipc::send_packet(launcher_, bytes_of(note));  // A launcher takes its ranks with it.
 }
 
 }  // namespace orrery::team

@@ -15,9 +15,12 @@ namespace orrery::team {
 /// Why the team has ended for this member. `trouble` is the last local error, if any.
 std::string explain(const Member& member, const std::string& trouble);
 
+/// Gives no socket unless the launcher wants notes.
+Outcome<Descriptor> reach_launcher();
+
 class Reporter {
  public:
-  explicit Reporter(const Job& job);
+  Reporter(const Job& job, Descriptor launcher) : job_(job), launcher_(std::move(launcher)) {}
 
   /// After each round of the protocol.
   void observe(const Member& member, Instant now, const std::string& trouble);
@@ -26,7 +29,7 @@ class Reporter {
   [[nodiscard]] std::string describe(const wire::TeamRecovery& recovery) const;
   void note_recovery(const View& view, Duration took);
   void post_figures();
-  void tell(wire::TeamNote::Kind kind, const std::string& text) const;
+  void tell(wire::TeamFate fate, const std::string& text) const;
 
   const Job& job_;
   Descriptor launcher_;

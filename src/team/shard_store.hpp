@@ -29,6 +29,9 @@ using SharedShard = std::shared_ptr<StoredShard>;
 
 class ShardStore {
  public:
+  /// How many bytes of shards fit into an arena, each with its room to grow.
+  static std::uint64_t room_in(std::uint64_t arena_bytes) { return arena_bytes / 5 * 4; }
+
   /// A shard with that header, whose bytes are yet to be filled.
   Result<SharedShard> make(StoredShard::Header header) {
     SharedShard shard = take_dropped(header.length);

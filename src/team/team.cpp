@@ -2,9 +2,10 @@
 #include "orrery/team.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include "rank/api/errors.hpp"
+#include "rank/memory/arena.hpp"
+#include "team/default_budget.hpp"
 #include "team/driver.hpp"
 
 namespace orrery {
@@ -33,8 +34,10 @@ TeamPlan with_defaults(TeamPlan plan, const Job& job) {
   if (plan.fewest_slots == 0) plan.fewest_slots = plan.slots;
   if (plan.checkpoint_bytes == 0) {
     const int own = job.machine_of(job.world().rank());
-    plan.checkpoint_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE) / 2 /
-                            count_ranks(job, [&](int machine) { return machine == own; });
+    // The join has made the arena.
+    plan.checkpoint_bytes =
+        team::default_budget(count_ranks(job, [&](int machine) { return machine == own; }),
+                             rank::Arena::of_this_process(Operation::join).value()->bytes().size());
   }
   return plan;
 }
@@ -131,8 +134,11 @@ Result<Team> Team::join(const TeamPlan& plan) {
       return job->world().with_context(wire::team_control_context);
     });
     if (!all_ranks) return tl::unexpected(all_ranks.error());
+    auto launcher = team::reach_launcher();
+    if (!launcher) return error(Operation::join, Cause::system, launcher.error());
     const std::shared_ptr<team::Driver> driver(
-        new team::Driver(std::move(*job), std::move(*all_ranks), whole), [](team::Driver* unused) {
+        new team::Driver(std::move(*job), std::move(*all_ranks), whole, std::move(*launcher)),
+        [](team::Driver* unused) {
           if (!unused->inherited()) delete unused;
         });
     return driver->start().map([&] { return Team(driver); });

@@ -46,7 +46,10 @@ struct Heartbeat {
   /// The exit status of a rank that the sender knows to have failed for good, or 0.
   std::uint8_t job_status = 0;
   /// Not 0 once the sender knows how the job has ended, and so needs no other machine.
-  std::uint8_t farewell = 0;
+  std::uint8_t farewell : 1 = 0;
+  /// These two are as in wire/team_news.hpp.
+  std::uint8_t does_last_work : 1 = 0;
+  std::uint8_t team_fate : 6 = 0;
   /// Not 0 once the job must stop, with this exit status.
   std::uint8_t stop_status = 0;
   /// Not 0 if the epoch before `epoch` ended because no connection got anything through.

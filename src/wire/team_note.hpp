@@ -2,13 +2,13 @@
 #pragma once
 
 #include <array>
-#include <climits>
 
 #include "orrery/types.hpp"
+#include "wire/team_news.hpp"
 
 namespace orrery::wire {
 
-/// The path of the launcher's pipe for notes.
+/// The name of the launcher's local socket for notes.
 inline constexpr const char* team_notes_variable = "ORRERY_TEAM_NOTES";
 /// How many of the job's machines, counted from the last, only stand by at the start.
 inline constexpr const char* spare_machines_variable = "ORRERY_SPARE_MACHINES";
@@ -18,17 +18,13 @@ inline constexpr Context team_control_context{0x7fab0004};
 inline constexpr Context team_shard_context{0x7fab0005};
 inline constexpr Context team_agreement_context{0x7fab0006};
 
+/// Each process says how the team has ended for it, and why. A note of `running` comes from one
+/// member of each generation but the first, and its text describes the recovery.
 struct TeamNote {
-  enum class Kind : std::uint32_t {
-    recovered,  ///< From one member of each generation but the first. The text describes it.
-    finished,
-    gave_up,  ///< The text says why.
-  };
-
-  Kind kind{};
+  TeamFate fate{};
+  std::array<std::uint8_t, 3> unused{};
   Rank rank;                     ///< In the job.
   std::array<char, 504> text{};  ///< Ends with a zero.
 };
-static_assert(sizeof(TeamNote) <= PIPE_BUF, "so that the notes of several ranks don't mix");
 
 }  // namespace orrery::wire

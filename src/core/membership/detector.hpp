@@ -69,6 +69,8 @@ class Detector {
   bool exchange_farewells() { return termination_.exchange_farewells(); }
   void note_status(std::uint8_t status) { termination_.note_status(status); }
   [[nodiscard]] wire::JobEnding job_ending() const { return termination_.outcome(); }
+  void note_team_news(const wire::TeamNews& news) { termination_.note_team_news(news); }
+  [[nodiscard]] wire::TeamNews team_news() const { return termination_.team_news(); }
   void order_stop(std::uint8_t status) { termination_.order_stop(status); }
   [[nodiscard]] wire::StopOrder stop_order() const { return termination_.stop_order(); }
   [[nodiscard]] bool stop_may_reach_more() const { return termination_.stop_may_reach_more(); }

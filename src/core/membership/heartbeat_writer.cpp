@@ -82,6 +82,8 @@ wire::Heartbeat HeartbeatWriter::heartbeat_for(const Machine& machine) const {
           .black_hole = link.ended_in_black_hole(),
           .job_status = tidings.job_status,
           .farewell = tidings.farewell,
+          .does_last_work = tidings.does_last_work,
+          .team_fate = static_cast<std::uint8_t>(tidings.team_fate),
           .stop_status = tidings.stop_status,
           .stalled = link.ended_in_stall(),
           .may_become_idle = link.idleness.may_become_idle()};

@@ -8,6 +8,7 @@
 #include "core/membership/directory.hpp"
 #include "core/membership/ping_limiter.hpp"
 #include "wire/heartbeats.hpp"
+#include "wire/team_news.hpp"
 
 namespace orrery::core {
 
@@ -24,6 +25,8 @@ class HeartbeatWriter {
     bool farewell = false;
     std::uint8_t stop_status = 0;
     Duration gossip_until{};
+    wire::TeamFate team_fate{};
+    bool does_last_work = false;
   };
 
   HeartbeatWriter(Environment& environment, Directory& directory);

@@ -25,6 +25,36 @@ void Termination::hear(Machine& machine, const wire::Heartbeat& heartbeat) {
   machine.said_farewell |= heartbeat.farewell != 0;
   end_heard_ |= heartbeat.finished >= directory_.job_size();
   roll_call_ |= heartbeat.roll_call != 0;
+  if (heartbeat.team_fate != 0) hear_of_team(machine, heartbeat);
+}
+
+void Termination::hear_of_team(const Machine& machine, const wire::Heartbeat& heartbeat) {
+  const auto heard = static_cast<wire::TeamFate>(heartbeat.team_fate);
+  if (heard > wire::TeamFate::finished) return;
+  wire::TeamFate& fate = heartbeat_writer_.tidings.team_fate;
+  fate = std::max(fate, heard);
+  const std::pair start(machine.id, heartbeat.sender.seated_at);
+  if (heartbeat.does_last_work != 0 && machine.finished == 0) {
+    at_last_work_.insert(start);
+  } else {
+    at_last_work_.erase(start);
+  }
+}
+
+void Termination::note_team_news(const wire::TeamNews& news) {
+  HeartbeatWriter::Tidings& tidings = heartbeat_writer_.tidings;
+  tidings.team_fate = std::max(tidings.team_fate, news.fate);
+  tidings.does_last_work = news.does_last_work != 0;
+  for (Machine* neighbour : neighbours_) {
+    heartbeat_writer_.send(neighbour->agent_id.address,
+                           heartbeat_writer_.heartbeat_for(*neighbour));
+  }
+}
+
+/// Without a roll call, every machine has finished, though not each has said so to this one.
+wire::TeamNews Termination::team_news() const {
+  return {.fate = heartbeat_writer_.tidings.team_fate,
+          .last_work_is_lost = roll_call_ && job_finished() && !at_last_work_.empty()};
 }
 
 bool Termination::exchange_farewells() {

@@ -4,6 +4,8 @@
 //                           +------some are lost or restarted--> calling the roll ---^
 #pragma once
 
+#include <set>
+
 #include "core/membership/heartbeat_writer.hpp"
 #include "wire/stop_order.hpp"
 
@@ -40,6 +42,9 @@ class Termination {
   [[nodiscard]] wire::StopOrder stop_order() const;
   /// Whether a neighbour lacks the order, and is not gone.
   [[nodiscard]] bool stop_may_reach_more() const;
+  /// From the owner. Every heartbeat passes this on as well.
+  void note_team_news(const wire::TeamNews& news);
+  [[nodiscard]] wire::TeamNews team_news() const;
 
   void hear(Machine& machine, const wire::Heartbeat& heartbeat);
   /// Each machine asks the first that it knows nothing of, and adds that one's count to its own.
@@ -55,6 +60,7 @@ class Termination {
   [[nodiscard]] bool needs_order_to_stop(const Machine& machine) const;
   void call_roll();
   void pass_stop_on();
+  void hear_of_team(const Machine& machine, const wire::Heartbeat& heartbeat);
 
   Environment& environment_;
   Directory& directory_;
@@ -62,6 +68,8 @@ class Termination {
   const std::vector<Machine*>& neighbours_;
   std::size_t& finished_ = heartbeat_writer_.tidings.finished;
   bool& roll_call_ = heartbeat_writer_.tidings.roll_call;
+  /// The starts of other machines that do their last work, each with its seat.
+  std::set<std::pair<wire::MachineId, Duration>> at_last_work_;
   bool end_heard_ = false;
   bool awaits_roll_ = false;
 };

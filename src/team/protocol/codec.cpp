@@ -28,13 +28,13 @@ auto fields(Hop& it) {
 }
 auto fields(View& it) {
   return std::tie(it.number, it.outcome, it.shape, it.base, it.agreed, it.entries, it.holders,
-                  it.transfers, it.lost, it.needed, it.lacks_copies, it.futile_views, it.crashes,
-                  it.repair_after);
+                  it.transfers, it.lost, it.needed, it.lacks_copies, it.cramped, it.futile_views,
+                  it.crashes, it.repair_after);
 }
 auto fields(Promise& it) {
   return std::tie(it.rank, it.token, it.address, it.machine, it.rack, it.checkpoint_bytes,
                   it.accepted_in, it.accepted, it.ready, it.confirmed, it.agreed, it.held,
-                  it.suspects, it.unreliable, it.saw_fault, it.repairs, it.is_newcomer);
+                  it.suspects, it.unreliable, it.cramped, it.saw_fault, it.repairs, it.is_newcomer);
 }
 auto fields(SweepRequest& it) {
   return std::tie(it.phase, it.ballot, it.proposal, it.obstacle, it.targets, it.path);

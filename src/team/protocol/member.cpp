@@ -19,6 +19,7 @@ Member::Member(Environment environment) : environment_(std::move(environment)) {
 }
 
 void Member::receive(Rank from, Message message) {
+  if (has_left_) return;
   if (auto* probe = std::get_if<Probe>(&message.body)) return hear(from, std::move(*probe));
   if (SharedView decided = decision_in(message); decided && outcome_ == Ending::running) {
     if (decided->number > view()->number) adopt(std::move(decided));
@@ -42,6 +43,7 @@ void Member::suspect(Rank rank) {
     environment_.suspected[rank.value] = true;
     ++suspect_count_;
     note_lost_bystander(rank);
+    if (is_bystander() && view()->has_participant(rank)) term_.lost_participants.insert(rank);
     // Until the base is in place, any member may be the source of a shard.
     const bool matters = view()->has_participant(rank) ||
                          (view()->has_member(rank) && checkpoints_.confirmed_sequence() == 0);
@@ -80,7 +82,21 @@ void Member::revoke() {
   if (environment_.is_member()) freeze();
 }
 
+/// Nobody is told of a clean leave. So the others would wait for this process if it led a ballot,
+/// and give it a slot if it promised. Several are told, as those may be about to go too.
+void Member::leave() {
+  if (outcome_ != Ending::running) return;
+  has_left_ = true;
+  if (!environment_.is_participant()) return;
+  freeze();
+  std::vector<Rank> others = environment_.reachable(view()->members);
+  std::erase(others, environment_.self.rank);
+  others.resize(std::min(others.size(), fan_out));
+  for (const Rank other : others) environment_.send(other, Revoke{});
+}
+
 void Member::tick() {
+  if (has_left_) return;
   if (outcome_ == Ending::running && checkpoints_.confirmed().label.last) end(Ending::finished);
   if (outcome_ == Ending::running && environment_.now >= out_of_patience_at()) end(term_.obstacle);
   if (outcome_ == Ending::running) {
@@ -105,6 +121,7 @@ void Member::tick() {
 }
 
 Instant Member::deadline() const {
+  if (has_left_) return never;
   if (outcome_ != Ending::running) return flood_ ? flood_->deadline() : never;
   return std::min({checkpoints_.deadline(), relay_.deadline(), election_.deadline(),
                    proposer_.deadline(), out_of_patience_at(), hello_due_at(),
@@ -154,7 +171,9 @@ void Member::hear(Rank from, const Ready& ready) {
 void Member::hear(Rank from, Confirmed confirmed) {
   if (is_bystander()) {
     term_.contact = from;
-    term_.waiting_since = environment_.now;
+    term_.lost_participants.clear();
+    // As at a participant, the patience begins only once a silence is no longer harmless.
+    term_.waiting_since = environment_.now + phase_limit;
   }
   checkpoints_.hear(confirmed);
 }
@@ -212,6 +231,7 @@ std::optional<Promise> Member::promise() {
                   .accepted = term_.accepted,
                   .agreed = term_.agreed,
                   .suspects = main_suspects(),
+                  .cramped = {term_.cramped.begin(), term_.cramped.end()},
                   .saw_fault = term_.saw_fault,
                   .is_newcomer = !has_been_member_};
   checkpoints_.describe(promise);
@@ -334,7 +354,22 @@ void Member::greet_outsiders() {
   }
 }
 
+/// With no participant left there is no ballot, from which a spare could learn why no view comes.
+void Member::judge_silence() {
+  if (!environment_.is_member() || revoked()) return;
+  if (term_.lost_participants.size() < view()->participants.size()) {
+    term_.obstacle = Ending::no_quorum;
+  } else if (environment_.now + 2 * hello_interval < out_of_patience_at()) {
+    // Any later, the other spares may have given up already.
+    const std::vector<Rank> voters = environment_.reachable(view()->members);
+    const bool has_quorum =
+        view()->is_quorum(voters.size(), voters.front() == view()->members.front());
+    term_.obstacle = has_quorum ? Ending::checkpoint_lost : Ending::no_quorum;
+  }
+}
+
 void Member::say_hello() {
+  judge_silence();
   term_.hello_at = environment_.now + hello_interval;
   const std::vector<Rank>& participants = view()->participants;
   std::optional<Rank> contact = std::exchange(term_.contact, {});

@@ -36,7 +36,11 @@ class Member {
   void trust(Rank rank);
   /// Ends the present view.
   void revoke();
+  /// The process is about to go. If the team is running, it takes no more part in it.
+  void leave();
   void save(Label label) { checkpoints_.save(label); }
+  /// That member has less room than others, and too little for a shard.
+  void note_cramped(Rank rank) { term_.cramped.insert(rank); }
   void skip(std::uint64_t step) { checkpoints_.skip(step); }
   void shard_arrived(ShardId shard, Label label) { checkpoints_.shard_arrived(shard, label); }
   /// The view is not revoked. The agreement stands for good once every slot has recorded it, and
@@ -86,6 +90,7 @@ class Member {
   [[nodiscard]] Instant out_of_patience_at() const;
   [[nodiscard]] Instant hello_due_at() const;
   void say_hello();
+  void judge_silence();
   void greet_outsiders();
 
   Environment environment_;
@@ -99,6 +104,7 @@ class Member {
   std::uint32_t finished_in_ = 0;
   std::size_t suspect_count_ = 0;
   bool has_been_member_ = false;
+  bool has_left_ = false;
   /// The view in which it first asked for the place that it still lacks, or 0.
   std::uint32_t asked_for_repair_in_ = 0;
 
@@ -112,11 +118,13 @@ class Member {
     /// before has answered all the same, and would be in the next view too.
     std::map<Rank, Instant> newly_lost;
     std::vector<bool> suspected_at_promise;
+    std::set<Rank> cramped;
     bool saw_fault = false;
     Ending obstacle = Ending::no_quorum;
     Instant waiting_since;
     Instant hello_at;
-    std::optional<Rank> contact;  ///< The participant that has answered the last hello.
+    std::optional<Rank> contact;       ///< The participant that has answered the last hello.
+    std::set<Rank> lost_participants;  ///< Since a bystander's last such answer.
   } term_;
 };
 

@@ -42,9 +42,10 @@ struct Promise {
   std::vector<ShardId> held;
   std::vector<Rank> suspects;     ///< Ranks that it can't reach, at most one of each machine.
   std::vector<Doubt> unreliable;  ///< Likewise one for each machine.
-  bool saw_fault = false;         ///< Whether it has lost touch with any process during this view.
-  bool repairs = false;           ///< Whether it has revoked this view for a repair.
-  bool is_newcomer = false;       ///< Whether no view has ever named it, as after a restart.
+  std::vector<Rank> cramped;  ///< Members that it has found short of room in this view, itself too.
+  bool saw_fault = false;     ///< Whether it has lost touch with any process during this view.
+  bool repairs = false;       ///< Whether it has revoked this view for a repair.
+  bool is_newcomer = false;   ///< Whether no view has ever named it, as after a restart.
 };
 
 /// A process that a request has passed through, and that process's own number for the request.

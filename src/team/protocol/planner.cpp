@@ -126,7 +126,7 @@ struct Assignment {
 };
 
 Assignment assign(const View& view, const Promises& promises, const Machines& barred,
-                  std::size_t wanted) {
+                  const std::set<Rank>& excused, std::size_t wanted) {
   Assignment assignment{.owners = std::vector<Location>(view.holders.size(), {no_rank})};
   assignment.owners.resize(std::max(wanted, view.holders.size()), {no_rank});
   for (const auto& [rank, promise] : promises) {
@@ -134,6 +134,7 @@ Assignment assign(const View& view, const Promises& promises, const Machines& ba
       assignment.barred.push_back(rank);
       continue;
     }
+    if (excused.contains(rank)) continue;
     const Slot slot = slot_of(view, promise);
     (slot == no_slot ? assignment.spares.emplace_back() : assignment.owners[slot]) = {
         rank, promise.machine, promise.rack};
@@ -159,12 +160,46 @@ std::vector<Machines> covers_of(const Cuts& cuts, const View& view, const Promis
   return {steady, cuts.cover({}), cuts.cover(steady)};
 }
 
-Spread spread_without(const Machines& barred, const Promises& promises, std::uint32_t copies) {
+/// What a view has that does without some processes. Greater is better.
+struct Worth {
+  Spread spread;
+  std::size_t slots = 0;
+  friend auto operator<=>(Worth, Worth) = default;
+};
+
+Worth worth_without(const Machines& barred, const std::set<Rank>& excused, const Promises& promises,
+                    const Shape& shape) {
   std::vector<Location> usable;
   for (const auto& [rank, promise] : promises) {
-    if (!barred.contains(promise.machine)) usable.push_back({rank, promise.machine, promise.rack});
+    if (barred.contains(promise.machine) || excused.contains(rank)) continue;
+    usable.push_back({rank, promise.machine, promise.rack});
   }
-  return spread_among(usable, copies);
+  return {spread_among(usable, shape.copies), std::min<std::size_t>(usable.size(), shape.slots)};
+}
+
+/// Those with the least room come first.
+std::vector<Rank> cramped_among(const View& view, const Promises& promises) {
+  std::set<Rank> named(view.cramped.begin(), view.cramped.end());
+  for (const auto& [rank, promise] : promises)
+    named.insert(promise.cramped.begin(), promise.cramped.end());
+  std::vector<Rank> cramped;
+  std::ranges::copy_if(named, std::back_inserter(cramped), [&](Rank rank) {
+    return promises.contains(rank) && !promises.at(rank).is_newcomer;
+  });
+  std::ranges::stable_sort(cramped, {},
+                           [&](Rank rank) { return promises.at(rank).checkpoint_bytes; });
+  return cramped;
+}
+
+/// As many of the cramped members as others can stand in for.
+std::set<Rank> excuse(const View& next, const Machines& barred, const Promises& promises,
+                      Worth worth) {
+  std::set<Rank> excused;
+  for (const Rank rank : next.cramped) {
+    excused.insert(rank);
+    if (worth_without(barred, excused, promises, next.shape) != worth) excused.erase(rank);
+  }
+  return excused;
 }
 
 /// Brings each shard of the base to the holders of the slot that inherits it. Returns false if one
@@ -231,6 +266,7 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
   auto next =
       std::make_shared<View>(View{.number = view.number + 1, .shape = shape, .base = *base});
   next->agreed = choose_agreement(view, promises);
+  next->cramped = cramped_among(view, promises);
   next->entries.resize(view.entries.size());
   for (const auto& [rank, promise] : promises) {
     next->entries[rank.value] = {promise.token, promise.address, promise.checkpoint_bytes};
@@ -242,17 +278,17 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
   }
 
   std::shared_ptr<View> best;
-  std::pair<Spread, std::size_t> best_worth;
-  const Spread widest = spread_without({}, promises, shape.copies);
+  Worth best_worth;
+  const Spread widest = worth_without({}, {}, promises, shape).spread;
   Ending obstacle = Ending::too_few_members;
   for (const Machines& barred : covers_of(cuts, view, promises)) {
-    const Assignment assignment = assign(view, promises, barred, shape.slots);
-    const Spread spread = spread_without(barred, promises, shape.copies);
-    const std::pair worth(spread, assignment.owners.size());
-    if (assignment.owners.size() < shape.fewest_slots || worth <= best_worth) continue;
+    const Worth worth = worth_without(barred, {}, promises, shape);
+    if (worth.slots < shape.fewest_slots || worth <= best_worth) continue;
+    const Assignment assignment =
+        assign(view, promises, barred, excuse(*next, barred, promises, worth), shape.slots);
     auto candidate = std::make_shared<View>(*next);
     candidate->holders = place_copies(assignment.owners, assignment.spares, shape.copies);
-    candidate->lacks_copies = spread < widest;
+    candidate->lacks_copies = worth.spread < widest;
     if (candidate->lacks_copies || assignment.owners.size() < shape.slots) {
       candidate->needed = assignment.barred;
     }

@@ -156,7 +156,7 @@ void Proposer::propose() {
     auto planned =
         plan_successor(view, promises_, view.number == 0 ? environment_.shape : view.shape);
     if (!planned) return fail(planned.error());
-    if ((*planned)->lacks_copies && hopes_for_copies()) return fail(Ending::running);
+    if (hopes_for_better_than(**planned)) return fail(Ending::running);
     proposal = std::move(*planned);
   }
   promises_.clear();
@@ -164,7 +164,11 @@ void Proposer::propose() {
         std::move(voters));
 }
 
-bool Proposer::hopes_for_copies() {
+bool Proposer::hopes_for_better_than(const View& planned) {
+  const auto works = [&](Rank rank) { return planned.has_participant(rank); };
+  const bool lacks_room = planned.members.size() < planned.entries.size() &&
+                          std::ranges::any_of(planned.cramped, works);
+  if (!planned.lacks_copies && !lacks_room) return false;
   const std::uint32_t view = environment_.view->number;
   if (std::exchange(hopeful_in_, view) != view) {
     hopeful_until_ = environment_.now + std::min(wait_for_copies, environment_.patience / 8);

@@ -51,7 +51,7 @@ class Proposer {
   void ask_for_suspects();
   [[nodiscard]] bool has_waited_enough() const;
   void propose();
-  bool hopes_for_copies();
+  bool hopes_for_better_than(const View& planned);
   void fail(Ending obstacle);
 
   Environment& environment_;

@@ -43,8 +43,8 @@ inline constexpr int hopeless_outage_count = 20;
 inline constexpr Duration first_probe_interval = 100ms;
 inline constexpr Duration longest_probe_interval = 20s;
 inline constexpr std::size_t probe_bytes = 20'000;
-/// How long a leader keeps asking again before it settles for a view that lacks copies. Just after
-/// an outage, promises still tell of cuts that have healed.
+/// How long a leader keeps asking again before it settles for a view that lacks copies, or room for
+/// them. Just after an outage, promises still tell of cuts that have healed.
 inline constexpr Duration wait_for_copies = 1500ms;
 /// For the same reason, a process's wish for a repair stays urgent for this many views.
 inline constexpr std::uint32_t urgent_repairs = 3;

@@ -113,6 +113,8 @@ struct View {
   std::vector<Rank> needed;
   /// Whether the copies would be more, or further apart, with those members.
   bool lacks_copies = false;
+  /// The members that have had too little room for their shards. They work only if they must.
+  std::vector<Rank> cramped;
   /// How many views in a row have ended with neither a fault nor a new checkpoint.
   std::uint32_t futile_views = 0;
   /// How many views since the base was saved have admitted the successor of a rank in `lost`.
