@@ -24,7 +24,7 @@ MAY_INCLUDE = {
     "agent": _CORE | {"os", "ipc", "net"},
     "bootstrap": _CORE | {"os", "ipc", "agent"},
     "rank": _BOTTOM | {"match", "os", "ipc", "bootstrap", "interface"},
-    "team": _BOTTOM | {"interface", "rank"},
+    "team": _BOTTOM | {"interface", "ipc", "rank"},
     "provider": _BOTTOM | {"os", "ipc", "bootstrap", "interface", "rank"},
     "mpi": _BOTTOM | {"interface"},
     "launch": _BELOW_LAUNCH,

@@ -49,6 +49,12 @@ void Election::back_off(Ending obstacle) {
   }
 }
 
+void Election::depose(Rank rank) {
+  if (leader_ != rank) return;
+  leader_.reset();
+  reconsider();
+}
+
 std::optional<Ballot> Election::tick() {
   const bool leads = leader_ == environment_.self.rank;
   if (std::exchange(reconsider_, false) && !leads &&

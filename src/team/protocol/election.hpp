@@ -23,6 +23,8 @@ class Election {
   void back_off(Ending obstacle);
   /// The failure detector has changed its mind about some rank.
   void reconsider() { reconsider_ = is_open_; }
+  /// If that rank has led, it does so no more, though its successor may make it seem alive.
+  void depose(Rank rank);
 
   /// The ballot to lead with, if it is this member's turn.
   std::optional<Ballot> tick();

@@ -50,6 +50,7 @@ void Member::suspect(Rank rank) {
     if (matters && environment_.is_participant()) {
       flaps_.note_loss(rank, checkpoints_.confirmed().id);
     }
+    election_.depose(rank);
     election_.reconsider();
   }
   if (revoked() || !environment_.is_participant()) return;
@@ -146,8 +147,9 @@ void Member::hear(Rank /*from*/, SweepReply reply) {
   proposer_.hear(std::move(reply));
 }
 
-void Member::hear(Rank /*from*/, Revoke /*revoke*/) {
+void Member::hear(Rank from, Revoke /*revoke*/) {
   revoke();
+  election_.depose(from);
 }
 
 void Member::hear(Rank /*from*/, const CatchUp& /*catch_up*/) {}

@@ -74,7 +74,7 @@ struct SweepReply {
   Ballot refused_for;      ///< The highest ballot that made anybody refuse this one.
 };
 
-/// Towards the member that should lead: the sender's view has ended.
+/// Towards the member that should lead: the sender's view has ended, and the sender doesn't lead.
 struct Revoke {};
 
 /// To a process that has spoken from an earlier view: the sender's view.
