@@ -13,8 +13,8 @@ and NWChem at 1x8 took 2.2 times as long. Plain stores [had been dropped](mpi-fo
 | Each store is in a restartable sequence that begins with the look | Kept. The kernel sends a thread back to the look whenever it has been off its core or has taken a signal. |
 
 So each part has a **gate** for each member, which its owner shuts before it hands on a lost rank's locks. A thread that is running just then may have up to 32 KB left to store.
-If that rank shows an access under way, the owner waits for 32 rounds of `membarrier`, 100 us apart. Each needs an answer from the writer's core, so a core that a hypervisor has paused holds the owner up too.
-That last step rests on a running core finishing 32 KB in 3 ms. It is argued, and no test pauses a core.
+At first the owner waited for 32 rounds of `membarrier`, 100 us apart, which rested on a running core finishing 32 KB in 3 ms.
+It now waits until each thread within the gate [has left it or its core](bugs/mpi/mpi-lost-ranks-last-store-is-fenced-by-timing.md).
 
 The sequences are written for x86-64. Other processors, a C library that registers none, a limit on the address space, and neighbours that can't open each other's descriptors in `/proc` all keep to records.
 

@@ -1,11 +1,15 @@
-# MPI: finalize hangs behind a probed message
+# MPI_Finalize hung behind a message that a matched probe had taken
 
 **How it showed.** If two ranks have each found a long message of the other's by MPI_Mprobe and never receive it, MPI_Finalize hangs at both, and nothing is said. The program ends under mpirun, and over Orrery too if it looks with MPI_Probe.
 
 **Found by.** The independent test of other runtimes' bug reports, by a model.
 
-**Likely cause.** Messenger::wind_down (src/mpi/pml/messenger.cpp) cancels receives and discards unmatched messages, but knows nothing of the Claim that `take` (probes.cpp) has put in an MPI_Message. Each waits in bid_farewell for its send, which only the other's leaving would end. Read from the code.
+**Cause.** The claim lay in the `MPI_Message`, where the end did not look. Each rank waited for its send, which only the other's leave would have ended.
 
-**Fix.** None has been tried. The finder's idea: Keep the open claims in the messenger, and drop them in wind_down.
+**Why the checks missed it.** Their leftover messages were unmatched.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** The communicator keeps its claims, and the end rejects them as it does unmatched messages.
+
+**Cost.** A matched probe and its receive each make one change to a map. It was not timed.
+
+**Test.** The case of this name.

@@ -1,11 +1,20 @@
-# MPI: rank is lost to messages but not to windows
+# A rank was lost to MPI's messages, but not to its windows
 
 **How it showed.** After a stop of about 3.5 s, a rank can be lost for good to messages and collectives, while windows never lose it. Its puts and flushes go on succeeding, and change the memory of a rank that has been told of the loss. Fences succeed too. The opposite split happens as well.
 
 **Found by.** The independent test of suspected and documented bugs, by a model.
 
-**Likely cause.** The windows have an endpoint of their own (src/mpi/osc/exchange.cpp, `Exchange::open`), whose silence the agent judges by itself. `Exchange::take_events` and `Peers::take_losses` (src/mpi/pml/peers.cpp) don't tell each other.
+**Cause.** Messages and windows have an endpoint each. The agent times their silences apart, so a stop near its patience lost only one.
 
-**Fix.** None has been tried. The finder's idea: Have each pass its losses to the other, its own among them. Or let the agent judge a process, and not each of its endpoints. See mpi-lost-rank-stores-after-a-receive-has-reported-it, which needs the first.
+**Why the checks missed it.** Their stops were either well within the lease or well beyond it.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** Each of the two takes over the other's losses, before any call reports them. It first waits up to 250 ms for its own endpoint's verdict, which nearly always comes, and which ends all that is under way. Failing that, it does the agent's work:
+
+- Messages fail what names the rank, cancel the wildcards, drop what still arrives, and tell the rank.
+- Windows shut the gates, and expose each part under a new key. A survivor whose key fails asks for the new one, and repeats its access.
+
+Without the wait, a wildcard could fail twice for one loss, once for each verdict. One endpoint for both was argued and dropped: windows also run beside Open MPI's transports, and their thread would take the messages' news.
+
+**Cost.** After a loss, one call may take 250 ms longer. A split pins the windows' memory again. A send reads one more flag. None was timed. Windows have two new kinds of record.
+
+**Test.** The case of this name, which is a matter of chance. `MpiWindowsOverOrrery.ShareTheirLossesWithTheMessages` forces each split by closing one endpoint's connection.

@@ -3,11 +3,33 @@
 #include <tuple>
 
 #include "mpi/pml/messenger.hpp"
+#include "mpi/pml/reports.hpp"
 
 namespace orrery::mpi {
 namespace {
 
 using Table = mca_coll_base_comm_coll_t;
+
+/// These take all their steps even if a block is too long, which then harms only its receiver.
+template <auto entry>
+constexpr bool outlasts_truncation = false;
+template <>
+constexpr bool outlasts_truncation<& Table::coll_gather> = true;
+template <>
+constexpr bool outlasts_truncation<& Table::coll_gatherv> = true;
+template <>
+constexpr bool outlasts_truncation<& Table::coll_allgather> = true;
+
+/// Open MPI makes communicators with these, and doesn't look at their requests. Other calls with a
+/// request leave a failure to that.
+template <auto entry>
+constexpr bool fails_at_once = false;
+template <>
+constexpr bool fails_at_once<& Table::coll_iallreduce> = true;
+template <>
+constexpr bool fails_at_once<& Table::coll_ibcast> = true;
+template <>
+constexpr bool fails_at_once<& Table::coll_ireduce> = true;
 
 /// A nonblocking collective that has started must give its request to the caller.
 template <auto entry, typename... Arguments>
@@ -15,12 +37,21 @@ int checked(Arguments... arguments) {
   constexpr bool blocking = !(std::is_same_v<Arguments, MPI_Request*> || ...);
   MPI_Comm comm = std::get<MPI_Comm>(std::tuple(arguments...));
   pml::Messenger& messenger = *pml::Messenger::instance;
-  const pml::Communicator& home = *pml::Communicator::of(comm);
-  if (messenger.would_fail(comm, MPI_PROC_NULL, pml::some_collective_tag))
+  pml::Communicator& home = *pml::Communicator::of(comm);
+  if (!messenger.enter_collective(comm) && (blocking || fails_at_once<entry>)&&messenger.would_fail(
+                                               comm, MPI_PROC_NULL, pml::some_collective_tag)) {
     return pml::error_of_loss;
+  }
   const std::uint64_t failures = messenger.failures();
   const int error = (home.unchecked_collectives.*entry)(arguments...);
   const bool harmed = blocking && messenger.failures() != failures && home.broken();
+  if (error == MPI_SUCCESS && !harmed) return error;
+  if (!harmed && error == MPI_ERR_TRUNCATE && outlasts_truncation<entry>) {
+    pml::note_finished_collective();
+    return error;
+  }
+  messenger.revoke_collectives(comm, error);
+  if (const int own = home.own_error.exchange(MPI_SUCCESS); own != MPI_SUCCESS) return own;
   return harmed ? pml::error_of_loss : error;
 }
 
@@ -34,20 +65,21 @@ void check(Table& table) {
   (replace<entries>(table.*entries), ...);
 }
 
+// The table's fields for the three forms of a collective differ only in their affixes.
+#define ORRERY_FORMS(name) &Table::coll_##name, &Table::coll_i##name, &Table::coll_##name##_init
+
 }  // namespace
 
-/// Other nonblocking collectives than these, with which communicators are made, miss no failure.
 void check_collectives(MPI_Comm comm) {
   pml::Communicator::of(comm)->unchecked_collectives = *comm->c_coll;
-  check<&Table::coll_allgather, &Table::coll_allgatherv, &Table::coll_allreduce,
-        &Table::coll_alltoall, &Table::coll_alltoallv, &Table::coll_alltoallw, &Table::coll_barrier,
-        &Table::coll_bcast, &Table::coll_exscan, &Table::coll_gather, &Table::coll_gatherv,
-        &Table::coll_reduce, &Table::coll_reduce_scatter, &Table::coll_reduce_scatter_block,
-        &Table::coll_scan, &Table::coll_scatter, &Table::coll_scatterv,
-        &Table::coll_neighbor_allgather, &Table::coll_neighbor_allgatherv,
-        &Table::coll_neighbor_alltoall, &Table::coll_neighbor_alltoallv,
-        &Table::coll_neighbor_alltoallw>(*comm->c_coll);
-  check<&Table::coll_iallreduce, &Table::coll_ibcast, &Table::coll_ireduce>(*comm->c_coll);
+  check<ORRERY_FORMS(allgather), ORRERY_FORMS(allgatherv), ORRERY_FORMS(allreduce),
+        ORRERY_FORMS(alltoall), ORRERY_FORMS(alltoallv), ORRERY_FORMS(alltoallw),
+        ORRERY_FORMS(barrier), ORRERY_FORMS(bcast), ORRERY_FORMS(exscan), ORRERY_FORMS(gather),
+        ORRERY_FORMS(gatherv), ORRERY_FORMS(reduce), ORRERY_FORMS(reduce_scatter),
+        ORRERY_FORMS(reduce_scatter_block), ORRERY_FORMS(scan), ORRERY_FORMS(scatter),
+        ORRERY_FORMS(scatterv), ORRERY_FORMS(neighbor_allgather), ORRERY_FORMS(neighbor_allgatherv),
+        ORRERY_FORMS(neighbor_alltoall), ORRERY_FORMS(neighbor_alltoallv),
+        ORRERY_FORMS(neighbor_alltoallw)>(*comm->c_coll);
 }
 
 }  // namespace orrery::mpi

@@ -54,10 +54,13 @@ mca_coll_base_module_t* offer_module(MPI_Comm /*comm*/, int* priority) {
   module->coll_module_enable = [](mca_coll_base_module_t* self, MPI_Comm comm) -> int {
     mend_gather(comm);
     coll::mend_collectives(comm, *static_cast<coll::Module*>(self));
-    if (pml::Messenger::instance == nullptr) return OMPI_SUCCESS;
-    // This is the last step in the making of a communicator.
-    pml::Communicator::of(comm)->failures_after_making = pml::Messenger::instance->failures();
-    check_collectives(comm);
+    if (pml::Messenger::instance != nullptr) {
+      // This is the last step in the making of a communicator.
+      pml::Communicator::of(comm)->failures_after_making = pml::Messenger::instance->failures();
+      check_collectives(comm);
+    }
+    // Open MPI now enters the module beside this collective, which is where `Module::of` finds it.
+    self->coll_ialltoall = comm->c_coll->coll_ialltoall;
     return OMPI_SUCCESS;
   };
   *priority = last_priority;

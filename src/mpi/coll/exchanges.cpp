@@ -1,6 +1,7 @@
 #include "mpi/coll/exchanges.hpp"
 
-// This needs the configuration that the header above has brought in.
+// These need the configuration that the header above has brought in.
+#include <ompi/mca/coll/base/coll_tags.h>
 #include <ompi/mca/topo/topo.h>
 
 #include <algorithm>
@@ -128,8 +129,11 @@ void for_each_neighbour(MPI_Comm comm, bool destinations, auto visit) {
 
 }  // namespace
 
+/// The tag of a blocking gather says that a part which is too long breaks nothing.
 void gather(Schedule& schedule, const Block& part, const Layout& all, int root) {
-  const Channel channel = schedule.ordered_channel();
+  const Channel channel = schedule.is_blocking()
+                              ? Channel{schedule.comm(), MCA_COLL_BASE_TAG_GATHER}
+                              : schedule.ordered_channel();
   if (root == MPI_PROC_NULL) return;
   if (!is_root(channel.comm, root)) return send_unless_empty(schedule, part, root, channel);
   receive_from_all(schedule, all, channel);

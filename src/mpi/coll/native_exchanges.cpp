@@ -14,8 +14,28 @@ Block own_block(const Schedule& schedule, const Block& part, const Layout& all) 
   return part.buffer == MPI_IN_PLACE ? all[schedule.comm()->c_my_rank] : part;
 }
 
+/// MPI forbids sending another length than is received, but Open MPI lets that pass. The collective
+/// then has the length that is sent, so it fails unless all members agree on that.
+void collect_unfitting(Schedule& schedule, const Block& own, const Layout& all, auto start) {
+  const int size = ompi_comm_size(schedule.comm());
+  const Block packed = schedule.scratch(size * own.bytes());
+  const auto part = [&](int member) {
+    return packed.items(static_cast<std::ptrdiff_t>(member * own.bytes()), own.bytes());
+  };
+  const Block mine = part(schedule.comm()->c_my_rank);
+  schedule.copy(own, mine);
+  schedule.run([=](const Group& group) {
+    return start(group, Bytes(mine.buffer, mine.count), Blocks(Bytes(packed.buffer, packed.count)));
+  });
+  for (int member = 0; member < size; ++member) schedule.copy(part(member), all[member]);
+}
+
 /// The steps of a member that gets all blocks. `start` is given its own, which lies among those.
 void collect(Schedule& schedule, const Block& own, const Layout& all, auto start) {
+  if (own.bytes() != all[schedule.comm()->c_my_rank].bytes()) {
+    return all.has_one_length() ? collect_unfitting(schedule, own, all, start)
+                                : schedule.fail_for_good(MPI_ERR_ARG);
+  }
   const PackedBlocks blocks(schedule, all);
   const Bytes mine = blocks.bytes_of(schedule.comm()->c_my_rank);
   schedule.copy(own, block_of(mine));

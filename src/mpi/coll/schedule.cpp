@@ -128,7 +128,7 @@ void Schedule::move_to_own_group() {
 
 void Schedule::fail_for_good(int error) {
   lasting_error_ = error;
-  note(error);
+  if (mode_ == Mode::blocking) note(error);
 }
 
 void Schedule::wait() {
@@ -155,7 +155,8 @@ void Schedule::retain(void* object) {
 
 void Schedule::rewind() {
   next_ = 0;
-  error_ = lasting_error_;
+  error_ = MPI_SUCCESS;
+  note(lasting_error_);
 }
 
 bool Schedule::advance() {
@@ -205,8 +206,12 @@ bool Schedule::reap() {
   return posted_.empty();
 }
 
+/// The other members must not wait for the steps that are left out.
 void Schedule::note(int error) {
-  if (error != MPI_SUCCESS && !has_failed()) error_ = error;
+  if (error == MPI_SUCCESS || has_failed()) return;
+  error_ = error;
+  if (has_failed() && pml::Messenger::instance != nullptr)
+    pml::Messenger::instance->revoke_collectives(comm_, error);
 }
 
 }  // namespace orrery::mpi::coll

@@ -59,12 +59,15 @@ class Schedule {
   void run(std::function<Request(const Group&)> start);
   /// The later steps wait until all earlier messages have completed. The schedule ends with one.
   void wait();
+  /// Has the collective fail with that error, at every start.
+  void fail_for_good(int error);
 
   /// Makes ready to take the steps from the first.
   void rewind();
   /// Takes the steps that need no waiting, and returns whether the collective has ended. After a
   /// truncation it goes on, so that no message is left for the next collective. After any other
-  /// error it only waits for the messages that it has posted.
+  /// error it only waits for the messages that it has posted, and over Orrery it breaks the
+  /// communicator's collectives at every member.
   bool advance();
   /// Waits for the messages that have been posted, and returns the error.
   int finish();
@@ -82,7 +85,6 @@ class Schedule {
   };
 
   void move_to_own_group();
-  void fail_for_good(int error);
   void add(const Step& step);
   /// The program may free a datatype, an operator or a communicator while a collective uses it.
   void retain(void* object);

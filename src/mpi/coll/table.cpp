@@ -102,8 +102,6 @@ void mend_collectives(MPI_Comm comm, Module& module) {
   OMPI_COMM_IS_INTER(comm) ? mend_between_groups(table) : mend_within_group(table);
   if (pml::Messenger::instance != nullptr && OMPI_COMM_IS_INTRA(comm) && ompi_comm_size(comm) > 1)
     route_to_orrery(table, module);
-  // Open MPI now enters the module beside this collective, which is where `Module::of` finds it.
-  module.coll_ialltoall = table.coll_ialltoall;
 }
 
 }  // namespace orrery::mpi::coll

@@ -13,6 +13,7 @@
 
 #include "mpi/coll/request.hpp"
 #include "mpi/numbers.hpp"
+#include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::hook {
 namespace {
@@ -145,6 +146,8 @@ void add_remote_side(MPI_Comm parent, MPI_Comm made, MPI_Comm local) {
 
 int begin_duplication(MPI_Comm parent, MPI_Comm* result, MPI_Request* request) {
   *result = MPI_COMM_NULL;
+  // If the parent is broken, the request says so.
+  if (pml::Messenger::instance != nullptr) pml::Messenger::instance->enter_collective(parent);
   MPI_Comm copy = nullptr;
   if (const int error = copy_local_side(parent, &copy); error != OMPI_SUCCESS) return error;
   std::vector<MPI_Comm> made{copy};

@@ -17,11 +17,19 @@ int Window::finish() {
   return pass_barrier(held);
 }
 
-/// A loss breaks the barrier. Any other error in this member's accesses doesn't keep it away.
+/// A loss breaks the barrier. Any other error in this member's accesses doesn't keep it away, but a
+/// target that lacks the data of a store hears of that first.
 int Window::pass_barrier(Lock& held) {
-  const int error = end_epoch(held, origin_.mark_all());
+  const std::uint16_t number = barriers_entered_++;
+  int error = reach(held, origin_.mark_all());
+  for (const auto& [target, failure] : std::exchange(origin_.failed_stores, {}))
+    origin_.issue(
+        target, {.kind = Kind::shortfall, .answered = true, .detail = failure, .attempt = number});
+  if (const std::vector<Mark> marks = origin_.mark_all(); !marks.empty()) end_epoch(held, marks);
   barrier_.enter();
   service_.await(held, [&] { return barrier_.is_passed() || barrier_.is_broken(); });
+  const auto shortfall = shortfalls_.extract(number);
+  if (shortfall && error == MPI_SUCCESS) error = shortfall.mapped();
   return barrier_.is_passed() ? error : outcome(error_of_loss);
 }
 
@@ -54,7 +62,13 @@ int Window::complete() {
   const std::vector<int> targets = *targets_;
   for (const int target : targets) {
     await_transfers(held, target);
-    origin_.issue(target, {.kind = Kind::complete, .answered = true});
+    // Only its target can tell that a store lies outside a dynamic window.
+    if (flavor_ == MPI_WIN_FLAVOR_DYNAMIC)
+      service_.await(held, [&, mark = origin_.mark(target)] { return origin_.has_reached(mark); });
+    const auto failure = origin_.failed_stores.extract(target);
+    origin_.issue(target, {.kind = Kind::complete,
+                           .answered = true,
+                           .detail = failure ? failure.mapped() : MPI_SUCCESS});
     marks.push_back(origin_.mark(target));
   }
   targets_.reset();
@@ -83,7 +97,8 @@ bool Window::is_exposure_over() const {
 int Window::end_exposure() {
   int error = MPI_SUCCESS;
   for (const int origin : *origins_) {
-    if (!completes_.extract(origin)) error = error_of_loss;
+    const auto complete = completes_.extract(origin);
+    if (!complete || error == MPI_SUCCESS) error = complete ? complete.mapped() : error_of_loss;
   }
   origins_.reset();
   return outcome(error);

@@ -3,18 +3,12 @@
 #include <linux/membarrier.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
-
-#include <chrono>
-#include <thread>
+#include <unistd.h>
 
 #include "mpi/osc/gate.hpp"
 
 namespace orrery::mpi::osc {
 namespace {
-
-/// Together these are a hundred times what the longest stretch of stores takes on fresh pages.
-constexpr int most_rounds = 32;
-constexpr std::chrono::microseconds pause_between_rounds{100};
 
 bool membarrier(int command) {
   return ::syscall(SYS_membarrier, command, 0, 0) == 0;
@@ -36,6 +30,7 @@ std::optional<Beacon> Beacon::make() {
   auto mapping = Mapping::of_open_file(file, sizeof(Page));
   if (!mapping) return std::nullopt;
   Beacon beacon(std::move(file), std::move(*mapping));
+  beacon.page().process = ::getpid();
   pthread_mutexattr_t kind;
   ::pthread_mutexattr_init(&kind);
   ::pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
@@ -48,16 +43,6 @@ std::optional<Beacon> Beacon::make() {
 std::optional<Beacon> Beacon::find(const FileHandle& handle) {
   auto mapping = Mapping::of_open_file(handle.open(), sizeof(Page));
   return mapping ? std::optional(Beacon({}, std::move(*mapping))) : std::nullopt;
-}
-
-/// A thread that is off its core will look at the gate first. One that keeps its core has to answer
-/// each barrier's interrupt, so it has really run between the rounds, even if a hypervisor had
-/// paused that core before.
-void Beacon::outlast_access() const {
-  for (int round = 0; round < most_rounds && page().accesses > 0; ++round) {
-    membarrier(MEMBARRIER_CMD_GLOBAL_EXPEDITED);
-    std::this_thread::sleep_for(pause_between_rounds);
-  }
 }
 
 }  // namespace orrery::mpi::osc

@@ -1,11 +1,8 @@
-// A page on which a process shows the others of its machine that it is alive, and whether it is in
-// the middle of an access to their windows.
+// A page on which a process shows the others of its machine that it is alive.
 #pragma once
 
 #include <linux/futex.h>
 #include <pthread.h>
-
-#include <atomic>
 
 #include "mpi/osc/memory.hpp"
 
@@ -19,6 +16,7 @@ class Beacon {
   static std::optional<Beacon> find(const FileHandle& handle);
 
   [[nodiscard]] FileHandle handle() const { return FileHandle::of(file_); }
+  [[nodiscard]] pid_t process() const { return page().process; }
 
   /// It shines until this thread puts it out, or the kernel does at the thread's end.
   void light() { ::pthread_mutex_lock(&page().life); }
@@ -27,16 +25,10 @@ class Beacon {
     return (__atomic_load_n(&page().life.__data.__lock, __ATOMIC_ACQUIRE) & FUTEX_TID_MASK) != 0;
   }
 
-  /// These enclose each access, and are full fences.
-  void begin_access() { ++page().accesses; }
-  void end_access() { --page().accesses; }
-  /// After this, that process stores nothing through a gate that was shut before the call.
-  void outlast_access() const;
-
  private:
   struct Page {
     pthread_mutex_t life;
-    alignas(128) std::atomic<int> accesses;
+    pid_t process;
   };
 
   Beacon(Descriptor file, Mapping mapping) : file_(std::move(file)), mapping_(std::move(mapping)) {}

@@ -146,7 +146,7 @@ int open_window(Service& service, const std::vector<Card>& cards, const Conferen
   }
   module.window.emplace(service,
                         Roster(service.exchange(), std::move(members), conference.own_rank()),
-                        std::move(neighbours), wish.base, wish.flavor);
+                        std::move(neighbours), module.region, wish.base, wish.flavor);
   return MPI_SUCCESS;
 }
 

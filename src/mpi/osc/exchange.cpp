@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "mpi/pml/loss.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::mpi::osc {
@@ -23,11 +24,6 @@ constexpr std::size_t most_room_kept = 16 << 10;
 constexpr auto pause_after_failure = std::chrono::milliseconds(5);
 /// Sends mostly finish in order, so a look at the rest can wait.
 constexpr int unfinished_sends_looked_at = 64;
-
-/// After these, every peer has lost this process.
-bool is_own_loss(Cause cause) {
-  return cause == Cause::self_stopped || cause == Cause::agent_lost || cause == Cause::closed;
-}
 
 /// After these, the same process may be heard from again.
 bool may_pass(Cause cause) {
@@ -257,7 +253,7 @@ void Exchange::take_parcel(Peer from, Tag number, std::span<const char> parcel,
 
 void Exchange::take_failure(const Error& error, Listener& listener) {
   listens_from_ = Clock::now() + pause_after_failure;
-  if (!is_own_loss(error.cause)) {
+  if (!pml::is_own_loss(error.cause) && error.cause != Cause::closed) {
     lose(error.matched.peer, error.cause, listener);
     return lose(error.peer, error.cause, listener);
   }

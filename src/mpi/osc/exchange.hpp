@@ -50,6 +50,7 @@ class Exchange {
   Result<std::vector<Peer>> meet(std::span<const Address> addresses);
   /// `Cause::none` unless the peer has been lost.
   [[nodiscard]] Cause loss_of(Peer peer) const { return channels_[peer.value].loss; }
+  void give_up(Peer peer, Cause cause, Listener& listener);
 
   /// Room at the end of the next parcel for that peer, to be filled before any other call.
   char* append(Peer to, std::size_t length);
@@ -121,7 +122,6 @@ class Exchange {
   void send_again(Peer to);
   /// Gives the peer up, unless it can bear with it.
   void lose(Peer peer, Cause cause, Listener& listener);
-  void give_up(Peer peer, Cause cause, Listener& listener);
   void bid_farewell(Peer peer) const;
 
   Endpoint endpoint_;

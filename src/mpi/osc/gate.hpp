@@ -6,6 +6,8 @@
 // with the look.
 #pragma once
 
+#include <sys/types.h>
+
 #include <array>
 #include <atomic>
 #include <cstddef>
@@ -17,17 +19,24 @@ namespace orrery::mpi::osc {
 struct alignas(16) Cell : std::array<std::uint64_t, 2> {};
 
 /// It lies in shared memory, where it begins shut.
-class Gate {
+class alignas(64) Gate {
  public:
   enum class Swap : std::uint8_t { done, differed, shut };
+  /// It names a thread that is within an access, or is 0.
+  using Lane = std::atomic<pid_t>;
 
   /// Whether this processor, kernel and C library have the means. If not, no gate may be opened.
   static bool is_possible();
 
   void open() { is_open_ = true; }
-  /// A thread that is running may yet store `longest_stretch` bytes.
-  void shut() { is_open_ = false; }
+  /// Returns once no thread of the gate's user, which is that process, can store through it.
+  void shut(pid_t process);
   [[nodiscard]] bool is_open() const { return is_open_; }
+
+  /// These enclose each access of another process, and are full fences. Null if all lanes are
+  /// taken.
+  [[nodiscard]] Lane* enter();
+  static void leave(Lane& lane) { lane = 0; }
 
   /// Returns false if the gate was shut before the end. One aligned word is one store.
   [[nodiscard]] bool copy(char* to, const char* from, std::size_t length) const;
@@ -35,9 +44,11 @@ class Gate {
   Swap swap(Cell* cell, Cell& expected, Cell wanted) const;
 
  private:
+  /// A thread that keeps its core looks again after so many bytes.
   static constexpr std::size_t longest_stretch = 32 << 10;
 
   std::atomic<bool> is_open_;
+  std::array<Lane, 15> lanes_;
 };
 
 }  // namespace orrery::mpi::osc

@@ -11,19 +11,15 @@ void Neighbours::add(int rank, Neighbour neighbour) {
   find(own_rank_)->gates[rank].open();
 }
 
-void Neighbours::shut_gate(int rank) const {
-  if (const Neighbour* own = find(own_rank_)) own->gates[rank].shut();
-}
-
-void Neighbours::shut_all_gates(int rank) const {
-  for (const auto& neighbour : by_rank_) {
-    if (neighbour) neighbour->gates[rank].shut();
-  }
-}
-
 void Neighbours::shut_out(int rank) const {
-  shut_gate(rank);
-  if (const Neighbour* neighbour = find(rank)) neighbour->beacon.outlast_access();
+  if (const Neighbour* user = find(rank)) find(own_rank_)->gates[rank].shut(user->beacon.process());
+}
+
+void Neighbours::shut_out_everywhere(int rank) const {
+  const Neighbour* user = find(rank);
+  for (const auto& owner : by_rank_) {
+    if (owner && user != nullptr) owner->gates[rank].shut(user->beacon.process());
+  }
 }
 
 }  // namespace orrery::mpi::osc

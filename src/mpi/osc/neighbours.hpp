@@ -36,12 +36,10 @@ class Neighbours {
     return by_rank_.empty() ? nullptr : by_rank_[rank].get();
   }
 
-  /// Shuts that member's gate to this one's part. The caller has yet to outlast its access.
-  void shut_gate(int rank) const;
-  /// The same for every neighbour's part, since their owners may be slower to hear of a loss.
-  void shut_all_gates(int rank) const;
   /// After this, that member stores nothing more into this one's part.
   void shut_out(int rank) const;
+  /// The same for every neighbour's part, since their owners may be slower to hear of a loss.
+  void shut_out_everywhere(int rank) const;
 
  private:
   std::vector<std::unique_ptr<Neighbour>> by_rank_;

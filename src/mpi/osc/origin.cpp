@@ -1,5 +1,6 @@
 #include "mpi/osc/origin.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace orrery::mpi::osc {
@@ -12,8 +13,12 @@ constexpr std::size_t longest_in_records = 256 << 10;
 
 int error_of(const Result<Completion>& outcome) {
   if (outcome) return MPI_SUCCESS;
-  if (outcome.error().cause == Cause::bad_buffer) return MPI_ERR_BUFFER;
-  return outcome.error().cause == Cause::system ? MPI_ERR_NO_MEM : error_of_loss;
+  switch (outcome.error().cause) {
+    case Cause::bad_buffer: return MPI_ERR_BUFFER;
+    case Cause::bad_key:  // The target has found no room to expose its part again.
+    case Cause::system: return MPI_ERR_NO_MEM;
+    default: return error_of_loss;
+  }
 }
 
 }  // namespace
@@ -52,29 +57,61 @@ bool Origin::try_to_transfer(const PlainAccess& access) {
   if (!target.key || target.lost || access.target == roster_.own_rank()) return false;
   Ledger& ledger = ledgers_[access.target];
   if (prefers_records(ledger, access)) return false;
-  const Remote remote{target.peer, *target.key, access.offset};
-  const Exchange& exchange = roster_.exchange();
-  ledger.transfers.push_back(
-      {access.reads ? exchange.read(remote, access.bytes) : exchange.write(remote, access.bytes),
-       access.request});
+  ledger.transfers.push_back(begin_transfer(ledger, access));
   charged_ += transfer_charge;
   transferring_.insert(access.target);
   return true;
+}
+
+Origin::Transfer Origin::begin_transfer(const Ledger& ledger, const PlainAccess& access) const {
+  const Member& target = roster_[access.target];
+  const Remote remote{target.peer, target.key.value_or(Key{}), access.offset};
+  const Exchange& exchange = roster_.exchange();
+  return {access.reads ? exchange.read(remote, access.bytes) : exchange.write(remote, access.bytes),
+          access, ledger.keys_taken};
 }
 
 bool Origin::settle_transfers() {
   const std::size_t charged_before = charged_;
   std::erase_if(transferring_, [&](int target) {
     Ledger& ledger = ledgers_[target];
-    while (!ledger.transfers.empty() && ledger.transfers.front().native.test())
-      end_oldest_transfer(ledger, error_of(ledger.transfers.front().native.wait()));
+    settle_transfers(target, ledger);
     return ledger.transfers.empty();
   });
   return charged_ != charged_before;
 }
 
+void Origin::settle_transfers(int target, Ledger& ledger) {
+  while (!ledger.awaits_key && !ledger.transfers.empty() &&
+         ledger.transfers.front().native.test()) {
+    Transfer& oldest = ledger.transfers.front();
+    const Result<Completion> outcome = oldest.native.wait();
+    if (outcome || outcome.error().cause != Cause::bad_key || !roster_[target].key) {
+      end_oldest_transfer(ledger, error_of(outcome));
+    } else if (oldest.keys_taken != ledger.keys_taken) {
+      oldest = begin_transfer(ledger, oldest.access);
+    } else {
+      ledger.awaits_key = true;
+      roster_.tell(target, {.kind = Kind::stale_key});
+    }
+  }
+}
+
+void Origin::take_key(int target, Body key) {
+  Key fresh;
+  std::ranges::copy(key, reinterpret_cast<char*>(&fresh.value));
+  const bool is_new = !key.empty() && roster_[target].key != fresh;
+  roster_.set_key(target, is_new ? std::optional(fresh) : std::nullopt);
+  ++ledgers_[target].keys_taken;
+  ledgers_[target].awaits_key = false;
+  settle_transfers();
+}
+
 void Origin::end_oldest_transfer(Ledger& ledger, int error) {
-  WindowRequest* request = ledger.transfers.front().request;
+  const PlainAccess access = ledger.transfers.front().access;
+  if (error != MPI_SUCCESS && !access.reads && !roster_[access.target].lost)
+    failed_stores[access.target] = error;
+  WindowRequest* request = access.request;
   ledger.transfers.pop_front();
   ++ledger.transfers_ended;
   charged_ -= transfer_charge;
@@ -120,6 +157,7 @@ int Origin::take_error(int target) {
 }
 
 void Origin::end_epoch(int target) {
+  failed_stores.erase(target);
   if (roster_[target].lost) ledgers_[target].error = MPI_SUCCESS;
 }
 
@@ -129,6 +167,7 @@ void Origin::take_answer(const Record& record, Body payload) {
   if (ledger.policy.awaits_answer()) ledger.policy.note_answer(Clock::now());
   const Expectation& expectation = ledger.awaited.front().expectation;
   scatter(payload.data(), payload.size(), expectation.result, expectation.pieces);
+  if (record.effect != Effect::none) failed_stores[record.sender] = record.detail;
   settle_oldest(ledger, record.detail);
 }
 

@@ -65,8 +65,13 @@ class Origin {
   void end_epoch(int target);
 
   void take_answer(const Record& record, Body payload);
+  /// The transfers that have failed for the old key are made again.
+  void take_key(int target, Body key);
   /// The roster must have it as lost already.
   void lose(int target);
+
+  /// By target, the error of a store of this epoch that has failed with nobody lost.
+  std::map<int, int> failed_stores;
 
  private:
   /// For the bytes of records and their answers that are under way.
@@ -79,7 +84,8 @@ class Origin {
 
   struct Transfer {
     Request native;
-    WindowRequest* request;
+    PlainAccess access;
+    std::uint32_t keys_taken;  ///< By its ledger, when it was begun.
   };
 
   struct Awaited {
@@ -94,6 +100,8 @@ class Origin {
     int error = MPI_SUCCESS;
     std::deque<Transfer> transfers;
     std::uint64_t transfers_ended = 0;
+    std::uint32_t keys_taken = 0;
+    bool awaits_key = false;
     AccessPolicy policy;
 
     [[nodiscard]] bool has_records() const { return unconfirmed != 0 || !awaited.empty(); }
@@ -103,6 +111,8 @@ class Origin {
   };
 
   static bool prefers_records(Ledger& ledger, const PlainAccess& access);
+  [[nodiscard]] Transfer begin_transfer(const Ledger& ledger, const PlainAccess& access) const;
+  void settle_transfers(int target, Ledger& ledger);
   void settle_oldest(Ledger& ledger, int error);
   void end_oldest_transfer(Ledger& ledger, int error);
 

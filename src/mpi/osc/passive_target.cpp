@@ -93,7 +93,9 @@ Mark Window::release(int rank) {
 int Window::release_all(Lock& held) {
   for (int rank = 0; rank < roster_.size(); ++rank) await_transfers(held, rank);
   while (!locks_.empty()) release(locks_.begin()->first);
-  return end_epoch(held, origin_.mark_all());
+  const int error = end_epoch(held, origin_.mark_all());
+  origin_.failed_stores.clear();
+  return error;
 }
 
 }  // namespace orrery::mpi::osc

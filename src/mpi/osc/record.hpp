@@ -19,7 +19,10 @@ enum class Kind : std::uint8_t {
   verdict,    ///< On a lock. `detail` is a `Verdict`.
   unlock,     ///< It is answered.
   post,       ///< The sender has opened an exposure epoch.
-  complete,   ///< The sender has ended an access epoch. It is answered.
+  complete,   ///< Ends an access epoch, and is answered. `detail` is the error of a failed store.
+  shortfall,  ///< Likewise, for a store that has failed before the barrier numbered `attempt`.
+  stale_key,  ///< The sender's key to the receiver's part no longer works.
+  key,        ///< The payload is the one that does, if there is any.
   arrival,    ///< At a barrier. `detail` is the round.
   breakdown,  ///< The sender's barriers fail from now on.
   departure,  ///< The sender no longer has the window.
@@ -36,7 +39,7 @@ enum class Effect : std::uint8_t {
 /// The target's pieces follow, and then the payload.
 struct Record {
   Kind kind = Kind::access;
-  Effect effect = Effect::none;
+  Effect effect = Effect::none;  ///< In an answer, that of an access which has failed.
   bool fetches = false;
   bool answered = false;
   std::int32_t detail = 0;

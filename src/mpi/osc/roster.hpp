@@ -31,6 +31,7 @@ class Roster {
   [[nodiscard]] int rank_of(Peer peer) const;
   [[nodiscard]] const Exchange& exchange() const { return exchange_; }
   void mark_lost(int rank) { members_[rank].lost = true; }
+  void set_key(int rank, std::optional<Key> key) { members_[rank].key = key; }
 
   /// Returns the room for the record's body, which must be filled at once.
   char* tell(int rank, Record record);

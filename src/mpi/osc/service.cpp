@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <bit>
 #include <thread>
 
 #include "mpi/osc/lookout.hpp"
@@ -23,6 +24,10 @@ constexpr Timeout longest_nap = 16ms;
 constexpr int most_steps_skipped = 16;
 /// The thread runs Open MPI's code for datatypes, which expects a stack of the usual size.
 constexpr std::size_t stack_bytes = 8 * mebibyte;
+
+Rank rank_in_world(ProcessName name) {
+  return {static_cast<std::int32_t>(std::bit_cast<opal_process_name_t>(name).vpid)};
+}
 
 }  // namespace
 
@@ -99,6 +104,32 @@ void Service::wait(Timeout timeout) {
   exchange_.wait(timeout);
 }
 
+void Service::adopt(std::span<const pml::Loss> losses) {
+  std::map<Rank, Cause> causes;
+  for (const auto [rank, cause] : losses) causes[rank] = cause;
+  const auto is_news = [&](const auto& named) {
+    return named.first != Peer{0} && causes.contains(rank_in_world(named.second)) &&
+           exchange_.loss_of(named.first) == Cause::none;
+  };
+  const Lock held = lock();
+  for (const auto end = Clock::now() + pml::patience_for_verdict; Clock::now() < end; advance()) {
+    if (std::ranges::none_of(names_, is_news)) return;
+    exchange_.wait(longest_turn);
+  }
+  for (const auto& named : names_) {
+    if (is_news(named)) exchange_.give_up(named.first, causes[rank_in_world(named.second)], *this);
+  }
+  // The agent would still carry out those ranks' reads and writes.
+  for (const auto& [number, window] : windows_) window->change_key();
+  exchange_.dispatch();
+}
+
+std::vector<pml::Loss> Service::take_losses() {
+  const Lock held = lock();
+  has_losses_ = false;
+  return std::exchange(untaken_losses_, {});
+}
+
 void Service::step(Lock& held, Timeout timeout) {
   held.unlock();
   if (timeout > Timeout{}) wait(timeout);
@@ -167,8 +198,11 @@ bool Service::settle_transfers() {
 void Service::lose(Peer peer, Cause cause) {
   for (const auto& [number, window] : windows_) window->shut_gates(peer, cause);
   if (const auto name = names_.find(peer); name != names_.end()) {
-    if (const auto& beacon = beacons_[name->second]) beacon->outlast_access();
     lost_.insert(name->second);
+    if (pml::is_loss(cause)) {
+      untaken_losses_.push_back({rank_in_world(name->second), cause});
+      has_losses_ = true;
+    }
     const bool is_seen_by_all = cause == Cause::peer_died || cause == Cause::peer_left;
     if (lookout_ != nullptr && !is_seen_by_all) lookout_->note_cut(name->second);
   }

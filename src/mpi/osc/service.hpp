@@ -39,6 +39,8 @@ class Service final : public pml::Companion, private Exchange::Listener {
   [[nodiscard]] std::uint64_t activity() const override { return activity_; }
   void wait(Timeout timeout) override;
   void hand_over() override { called_.store(false, std::memory_order_relaxed); }
+  void adopt(std::span<const pml::Loss> losses) override;
+  std::vector<pml::Loss> take_losses() override;
   /// Without one, this process has no neighbours.
   [[nodiscard]] std::optional<Beacon>& beacon() { return beacon_; }
   /// Null if it can't be had. Otherwise it lasts as long as the service.
@@ -95,6 +97,7 @@ class Service final : public pml::Companion, private Exchange::Listener {
   std::set<WindowNumber> transferring_;
   std::map<Peer, ProcessName> names_;
   std::set<ProcessName> lost_;
+  std::vector<pml::Loss> untaken_losses_;
   WindowNumber latest_number_ = 0;
   WindowRequests finished_;
   QuietThread thread_;

@@ -45,7 +45,8 @@ void Target::access(const Record& record, Body body) {
   std::copy_n(body.data(), record.pieces_length(), reinterpret_cast<char*>(pieces.data()));
   if (dynamic_ &&
       !std::ranges::all_of(pieces, [&](const Piece& piece) { return is_attached(piece); })) {
-    untold_errors_[record.sender] = MPI_ERR_RMA_RANGE;
+    Effect& missed = untold_misses_[record.sender];
+    missed = std::max(missed, record.effect);
     if (record.answered) answer(record.sender);
     return;
   }
@@ -103,9 +104,10 @@ void Target::change(const Record& record, const Pieces& pieces, std::size_t leng
 }
 
 char* Target::answer(int origin, std::size_t length) {
-  const auto untold = untold_errors_.extract(origin);
+  const auto untold = untold_misses_.extract(origin);
   return roster_.tell(origin, {.kind = Kind::answer,
-                               .detail = untold ? untold.mapped() : MPI_SUCCESS,
+                               .effect = untold ? untold.mapped() : Effect::none,
+                               .detail = untold ? MPI_ERR_RMA_RANGE : MPI_SUCCESS,
                                .payload_length = static_cast<std::uint32_t>(length)});
 }
 

@@ -42,7 +42,7 @@ class Target {
   bool dynamic_;
   Gate own_gate_{};
   std::multimap<std::uintptr_t, std::uintptr_t> attached_;  ///< From starts to ends.
-  std::map<int, int> untold_errors_;                        ///< By origin.
+  std::map<int, Effect> untold_misses_;  ///< The accesses outside the window, by origin.
   WindowLock lock_;
 };
 

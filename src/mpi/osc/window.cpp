@@ -7,10 +7,13 @@
 
 namespace orrery::mpi::osc {
 
-Window::Window(Service& service, Roster roster, Neighbours neighbours, void* base, int flavor)
+Window::Window(Service& service, Roster roster, Neighbours neighbours,
+               std::optional<Region>& region, void* base, int flavor)
     : service_(service),
       roster_(std::move(roster)),
       neighbours_(std::move(neighbours)),
+      region_(region),
+      base_(base),
       flavor_(flavor),
       origin_(roster_, service.finished_requests()),
       target_(roster_, base, flavor == MPI_WIN_FLAVOR_DYNAMIC,
@@ -52,12 +55,13 @@ bool Window::has_epoch_with(int rank) const {
 bool Window::try_in_place(Lock& held, int rank, const auto& make) {
   const Neighbour* target = neighbours_.find(rank);
   if (roster_[rank].lost || origin_.has_records(rank)) return false;
-  const Gate& gate = target->gates[roster_.own_rank()];
+  Gate& gate = target->gates[roster_.own_rank()];
   if (!gate.is_open() || !target->beacon.is_lit()) return false;
+  Gate::Lane* lane = gate.enter();
+  if (lane == nullptr) return false;
   held.unlock();
-  service_.beacon()->begin_access();
   make(target->base, gate);
-  service_.beacon()->end_access();
+  Gate::leave(*lane);
   if (gate.is_open() && target->beacon.is_lit()) return true;
   held.lock();
   if (gate.is_open()) return false;
@@ -199,9 +203,21 @@ void Window::take(Peer from, const Record& record, Body body) {
     case Kind::unlock: return target_.unlock(sender);
     case Kind::post: posts_.insert(sender); return;
     case Kind::complete:
-      completes_.insert(sender);
+      completes_.emplace(sender, record.detail);
       target_.answer(sender);
       return;
+    case Kind::shortfall:
+      shortfalls_[record.attempt] = record.detail;
+      target_.answer(sender);
+      return;
+    case Kind::stale_key: {
+      const Key key = region_ ? region_->key() : Key{};
+      const std::uint32_t length = region_ ? sizeof(key) : 0;
+      std::memcpy(roster_.tell(sender, {.kind = Kind::key, .payload_length = length}), &key,
+                  length);
+      return;
+    }
+    case Kind::key: return origin_.take_key(sender, body);
     case Kind::arrival: return barrier_.take_arrival(record.detail);
     case Kind::breakdown: return barrier_.break_down();
     case Kind::departure:
@@ -214,7 +230,13 @@ void Window::take(Peer from, const Record& record, Body body) {
 void Window::shut_gates(Peer peer, Cause cause) const {
   const int rank = roster_.rank_of(peer);
   if (rank < 0) return;
-  cause == Cause::peer_stopped ? neighbours_.shut_all_gates(rank) : neighbours_.shut_gate(rank);
+  cause == Cause::peer_stopped ? neighbours_.shut_out_everywhere(rank) : neighbours_.shut_out(rank);
+}
+
+void Window::change_key() {
+  if (!region_) return;
+  region_.reset();
+  region_ = service_.exchange().expose({base_, roster_[roster_.own_rank()].size});
 }
 
 void Window::lose(Peer peer, Cause cause) {

@@ -17,8 +17,10 @@ namespace orrery::mpi::osc {
 
 class Window {
  public:
-  /// Needs the service's lock. From then on the window is served, until `close`.
-  Window(Service& service, Roster roster, Neighbours neighbours, void* base, int flavor);
+  /// Needs the service's lock. From then on the window is served, until `close`. So long it may
+  /// replace the region.
+  Window(Service& service, Roster roster, Neighbours neighbours, std::optional<Region>& region,
+         void* base, int flavor);
   Window(const Window&) = delete;
   Window& operator=(const Window&) = delete;
 
@@ -54,7 +56,10 @@ class Window {
 
   // These are for the service, which holds its lock.
   void take(Peer from, const Record& record, Body body);
+  /// After this, the peer stores nothing more into this member's part.
   void shut_gates(Peer peer, Cause cause) const;
+  /// Ends all reads and writes of that part. The members that aren't lost ask for the new key.
+  void change_key();
   /// The peer's stores must have ended, since this may hand its locks on.
   void lose(Peer peer, Cause cause);
   Origin& origin() { return origin_; }
@@ -98,16 +103,20 @@ class Window {
   Service& service_;
   Roster roster_;
   Neighbours neighbours_;
+  std::optional<Region>& region_;
+  void* base_;
   int flavor_;
   Origin origin_;
   Target target_;
   Barrier barrier_;
 
   bool fenced_ = false;
+  std::uint16_t barriers_entered_ = 0;
+  std::map<std::uint16_t, int> shortfalls_;  ///< The errors of others' stores here, by barrier.
   std::optional<std::vector<int>> targets_;  ///< Of MPI_Win_start, sorted.
   std::optional<std::vector<int>> origins_;  ///< Of MPI_Win_post.
   std::multiset<int> posts_;                 ///< Heard, and not yet used.
-  std::multiset<int> completes_;             ///< Likewise.
+  std::multimap<int, int> completes_;        ///< Likewise, with the errors of their stores.
   std::map<int, HeldLock> locks_;            ///< Also those that are being waited for.
   bool locks_all_ = false;
 

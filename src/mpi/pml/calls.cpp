@@ -150,11 +150,11 @@ int receive_claimed(void* buffer, std::size_t count, MPI_Datatype type, MPI_Mess
 int begin_claimed(void* buffer, std::size_t count, MPI_Datatype type, MPI_Message* message,
                   MPI_Request* request) {
   MPI_Comm comm = (*message)->comm;
-  const std::unique_ptr<Claim> claim(static_cast<Claim*>((*message)->req_ptr));
-  const auto tag = static_cast<std::int32_t>(claim->message().tag.value);
+  Claim claim = Messenger::instance->take_back(comm, static_cast<Claim*>((*message)->req_ptr));
+  const auto tag = static_cast<std::int32_t>(claim.message().tag.value);
   Transfer& transfer =
       make({Kind::receive, buffer, count, type, (*message)->peer, tag, comm}, false);
-  transfer.adopt(std::move(*claim));
+  transfer.adopt(std::move(claim));
   OBJ_RELEASE(comm);
   free_message(std::exchange(*message, MPI_MESSAGE_NULL));
   *request = &transfer;

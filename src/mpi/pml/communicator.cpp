@@ -18,23 +18,26 @@ Context context_for(std::span<const Rank> members) {
           static_cast<std::uint32_t>(hash_of(members, 0) % wire::mpi_context_count)};
 }
 
-void discard(const Group& group, std::uint32_t number, Peers& peers, const auto& in_world) {
+void discard(Claim claim, Peers& peers, const auto& in_world) {
+  const Completion message = claim.message();
+  const bool awaited = (message.immediate & synchronous_bit) != 0 ||
+                       (message.immediate != 0 && message.length > longest_buffer_only);
+  if (awaited && message.peer != no_rank) peers.reject(in_world(message.peer), std::move(claim));
+}
+
+void discard(const Group& group, Rank from, std::uint32_t number, std::uint32_t tags, Peers& peers,
+             const auto& in_world) {
   const TagFilter all(Tag{std::uint64_t{number} << wire::mpi_communicator_shift},
-                      any_generation | UINT32_MAX);
-  while (auto claim = group.claim(any_source, all)) {
-    const Completion message = claim->message();
-    const bool awaited = (message.immediate & synchronous_bit) != 0 ||
-                         (message.immediate != 0 && message.length > longest_buffer_only);
-    if (!awaited || message.peer == no_rank) continue;
-    peers.reject(in_world(message.peer), std::move(*claim));
-  }
+                      any_generation | tags);
+  while (auto claim = group.claim(from, all)) discard(std::move(*claim), peers, in_world);
 }
 
 }  // namespace
 
 void discard_messages(Mailbox mailbox, Peers& peers) {
   const Result<Group> everybody = peers.world().with_context(mailbox.context);
-  if (everybody) discard(*everybody, mailbox.number, peers, std::identity{});
+  if (everybody)
+    discard(*everybody, any_source, mailbox.number, UINT32_MAX, peers, std::identity{});
 }
 
 std::vector<Rank> ranks_in_world(ompi_group_t* group) {
@@ -68,6 +71,7 @@ std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& p
   std::ranges::sort(made->members_);
   if (made->members_.front() == no_rank) return nullptr;
   made->generation_ = generations.next(hash_of(made->members_, made->number_));
+  made->identity_ = hash_of(made->members_, std::uint64_t{made->generation_} << 32 | made->number_);
 
   auto group = peers.world().subgroup(context_for(made->members_), made->named_);
   if (!group) return nullptr;
@@ -98,22 +102,42 @@ TagFilter Communicator::filter_for(int tag) const {
   return tag == MPI_ANY_TAG ? TagFilter(tag_for(0), INT32_MAX) : TagFilter(tag_for(tag));
 }
 
-void Communicator::discard_messages(Peers& peers) const {
-  discard(group_, number_, peers, [&](Rank rank) { return in_world(rank.value); });
+void Communicator::discard_messages(Peers& peers, bool of_collectives) const {
+  discard(group_, any_source, number_, of_collectives ? UINT32_MAX : INT32_MAX, peers,
+          [&](Rank rank) { return in_world(rank.value); });
+}
+
+void Communicator::discard_messages_from(Rank member, Peers& peers) const {
+  discard(group_, member, number_, INT32_MAX, peers,
+          [&](Rank rank) { return in_world(rank.value); });
+}
+
+void Communicator::discard_claims(Peers& peers) {
+  for (const auto& [address, claim] : std::exchange(claims, {}))
+    discard(std::move(*claim), peers, [&](Rank rank) { return in_world(rank.value); });
 }
 
 void Communicator::review(const Peers& peers) {
   lost_ = std::ranges::count_if(named_, [&](Rank rank) { return peers.is_lost(rank); });
-  broken_ = broken_ || peers.divided(members_);
+  divided_ = divided_ || peers.divided(members_);
+  if (divided_) broken_ = true;
+}
+
+bool Communicator::revoke(Rank culprit, Peers& peers) {
+  if (divided_ || std::exchange(revoked_, true)) return false;
+  broken_ = true;
+  if (culprit == peers.world().rank()) peers.tell(members_, Revocation{identity_, culprit});
+  return true;
 }
 
 void Communicator::share_fate_of(const Communicator& whole, const Peers& peers) {
   members_ = whole.members_;
+  identity_ = whole.identity_;
   review(peers);
 }
 
 bool Communicator::refuses(int rank, int tag, const Peers& peers) const {
-  if (is_collective(tag) && broken_) return true;
+  if (is_collective(tag) && broken_ && (divided_ || tag != farewell_tag)) return true;
   if (rank == MPI_PROC_NULL) return false;
   if (rank != MPI_ANY_SOURCE) return peers.is_lost(in_world(rank));
   return lost_ > reported_.size() || (lost_ > 0 && lost_ >= others_);

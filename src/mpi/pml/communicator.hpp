@@ -7,6 +7,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 
 #include "mpi/open_mpi.hpp"
@@ -34,8 +35,10 @@ constexpr bool names_a_rank(int rank, int tag) {
   return !is_collective(tag) && rank != MPI_ANY_SOURCE;
 }
 
-/// None of Open MPI's has this one.
+/// None of Open MPI's has these.
 inline constexpr int some_collective_tag = -3;
+/// The ranks meet with this in MPI_Finalize, which only a loss can fail.
+inline constexpr int farewell_tag = -5;
 
 /// A process of another job is `no_rank`.
 std::vector<Rank> ranks_in_world(ompi_group_t* group);
@@ -82,7 +85,12 @@ class Communicator {
 
   /// Drops the messages that have arrived and were never received, also of earlier generations. The
   /// sends of synchronous ones fail, and any that was unfinished can still be cancelled.
-  void discard_messages(Peers& peers) const;
+  void discard_messages(Peers& peers, bool of_collectives = true) const;
+  void discard_messages_from(Rank member, Peers& peers) const;
+  /// The same for those that a matched probe has taken.
+  void discard_claims(Peers& peers);
+  /// Each belongs to an MPI_Message.
+  std::map<const Claim*, std::unique_ptr<Claim>> claims;
 
   // Losses.
 
@@ -93,6 +101,14 @@ class Communicator {
   /// Whether the collectives fail, which is for good.
   [[nodiscard]] bool broken() const { return broken_; }
   void break_collectives() { broken_ = true; }
+  /// Whether they fail only because a member has, with nobody lost.
+  [[nodiscard]] bool is_only_revoked() const { return revoked_ && !divided_; }
+  /// Breaks the collectives because that member has failed by itself. It is the one that tells all
+  /// the others. Returns false if they had been revoked or divided already.
+  bool revoke(Rank culprit, Peers& peers);
+  /// The same at every member, and for the local group of an intercommunicator as for the whole.
+  [[nodiscard]] std::uint64_t identity() const { return identity_; }
+  [[nodiscard]] std::span<const Rank> members() const { return members_; }
   /// Whether a call with this rank and tag fails without being posted.
   /// A wildcard does until some call has reported the loss, and for good if nobody else is left.
   [[nodiscard]] bool refuses(int rank, int tag, const Peers& peers) const;
@@ -105,6 +121,10 @@ class Communicator {
   std::uint64_t failures_before_making = 0;
   std::optional<std::uint64_t> failures_after_making;
 
+  SkippedCalls skipped_calls;
+  /// Why this member has revoked the collectives, until a call has told the program.
+  std::atomic<int> own_error = MPI_SUCCESS;
+
   /// As Open MPI has chosen them.
   mca_coll_base_comm_coll_t unchecked_collectives{};
 
@@ -115,6 +135,7 @@ class Communicator {
 
   Group group_;
   Group group_for_collectives_;
+  std::uint64_t identity_ = 0;
   std::uint32_t number_ = 0;
   std::uint16_t generation_ = 0;
   std::uint32_t contexts_taken_ = 0;
@@ -123,6 +144,8 @@ class Communicator {
   std::size_t others_ = 0;     ///< How many of `named_` are not this rank.
   std::size_t lost_ = 0;       ///< How many of `named_`.
   std::set<Rank> reported_;    ///< Those of the lost ones that some call has told of.
+  bool divided_ = false;       ///< Whether a member is lost to this one, or to another.
+  bool revoked_ = false;
   std::atomic<bool> broken_ = false;
 };
 

@@ -1,8 +1,12 @@
-// What MPI's waits need of the component for windows, which has an endpoint and a thread of its
+// What MPI's messages need of the component for windows, which has an endpoint and a thread of its
 // own.
 #pragma once
 
-#include "orrery/orrery.hpp"
+#include <atomic>
+#include <span>
+#include <vector>
+
+#include "mpi/pml/loss.hpp"
 
 namespace orrery::mpi::pml {
 
@@ -15,8 +19,16 @@ class Companion {
   /// That loop won't run for a while, so its thread has to do the work.
   virtual void hand_over() = 0;
 
+  /// After this, none of those ranks touches a window of this process.
+  virtual void adopt(std::span<const Loss> losses) = 0;
+  /// Those that it has seen since the last call.
+  virtual std::vector<Loss> take_losses() = 0;
+  [[nodiscard]] bool has_losses() const { return has_losses_.load(std::memory_order_relaxed); }
+
  protected:
   ~Companion() = default;
+
+  std::atomic<bool> has_losses_ = false;
 };
 
 }  // namespace orrery::mpi::pml

@@ -4,6 +4,7 @@
 
 // These need the configuration that the header above has brought in.
 #include <ompi/errhandler/errcode.h>
+#include <ompi/errhandler/errhandler.h>
 #include <ompi/runtime/mpiruntime.h>
 #include <ompi/runtime/params.h>
 
@@ -19,14 +20,22 @@ namespace {
 bool (*meet_instead)() = nullptr;
 bool has_failed = false;
 
+/// Open MPI's MPI_Finalize calls no error handler. The handler may call MPI, which refuses that
+/// once it has come this far, though nothing has been taken down yet.
+void report_failure() {
+  std::fprintf(stderr, "orrery: MPI_Finalize failed: %s\n",
+               ompi_mpi_errnum_get_string(error_of_loss));
+  MPI_Comm world = MPI_COMM_WORLD;
+  ompi_mpi_state = OMPI_MPI_STATE_FINALIZE_STARTED;
+  OMPI_ERRHANDLER_INVOKE(world, error_of_loss, "MPI_Finalize");
+  ompi_mpi_state = OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT;
+}
+
 /// Returns whether this fence was the final one.
 bool meet_if_final() {
   if (ompi_mpi_state < OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT) return false;
   has_failed = !meet_instead();
-  if (has_failed) {
-    std::fprintf(stderr, "orrery: MPI_Finalize failed: %s\n",
-                 ompi_mpi_errnum_get_string(error_of_loss));
-  }
+  if (has_failed) report_failure();
   return true;
 }
 

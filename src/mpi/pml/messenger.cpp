@@ -75,7 +75,9 @@ void Messenger::remove(MPI_Comm comm) {
   const Communicator& home = *Communicator::of(comm);
   home.discard_messages(*peers_);
   freed_.insert(home.mailbox());
-  if (home.failures_after_making.value_or(failures_) != home.failures_before_making) {
+  // The context of broken collectives stays closed, and would come round again with the number.
+  if (home.broken() ||
+      home.failures_after_making.value_or(failures_) != home.failures_before_making) {
     Generations::retire_number(comm);
   }
   communicators_.erase(comm);
@@ -107,8 +109,13 @@ void Messenger::start(Transfer& transfer) {
   transfer.activate();
   if (transfer.call().peer == MPI_PROC_NULL) return transfer.complete();
   if (transfer.needs_carrier()) return start_carrier(transfer);
-  if (!transfer.prepare()) return transfer.complete();
-  post(transfer);
+  if (transfer.prepare()) {
+    post(transfer);
+    return;
+  }
+  if (transfer.spoils_collective())
+    revoke_collectives(transfer.call().comm, transfer.req_status.MPI_ERROR);
+  transfer.complete();
 }
 
 /// Where the communicator is broken, the post refuses the transfer.
@@ -218,11 +225,38 @@ Messenger::Turn Messenger::wait(Transfer* only, Timeout timeout) {
   return Turn::fruitful;
 }
 
+bool Messenger::enter_collective(MPI_Comm comm) {
+  for (Communicator& home = *Communicator::of(comm);; opal_progress()) {
+    const Visit visit(*this);
+    take_recent_news();
+    if (home.broken()) return false;
+    if (home.skipped_calls.is_in_doubt()) continue;
+    home.skipped_calls.note_entry();
+    look_for_deserter(home);
+    return !home.broken();
+  }
+}
+
+/// The argument that was refused may be the communicator.
+void Messenger::skip_collective(MPI_Comm comm) {
+  const Visit visit(*this);
+  if (!communicators_.contains(comm) || Communicator::of(comm)->broken()) return;
+  Communicator& home = *Communicator::of(comm);
+  const Skip skip = home.skipped_calls.make_own(home.identity());
+  peers_->tell(home.members(), skip);
+  take_skip(skip, peers_->world().rank());
+}
+
+void Messenger::revoke_collectives(MPI_Comm comm, int error) {
+  const Visit visit(*this);
+  revoke_for_own_error(*Communicator::of(comm), error);
+}
+
 bool Messenger::would_fail(MPI_Comm comm, int rank, int tag) {
   const Visit visit(*this);
   take_recent_news();
   if (!Communicator::of(comm)->refuses(rank, tag, *peers_)) return false;
-  ++failures_;
+  count_failure(*Communicator::of(comm));
   return true;
 }
 
@@ -238,19 +272,33 @@ void Messenger::note_report(MPI_Comm comm, int rank, int tag) {
   if (!communicators_.contains(comm)) return;
   take_news();
   Communicator::of(comm)->note_report(rank, tag, *peers_);
-  ++failures_;
+  count_failure(*Communicator::of(comm));
 }
 
 /// Only a claim that waits can see past the cap on envelopes.
-Result<Claim> Messenger::claim(MPI_Comm comm, int rank, int tag) {
+Result<Claim*> Messenger::claim(MPI_Comm comm, int rank, int tag) {
   const Visit visit(*this);
-  const Communicator& home = *Communicator::of(comm);
+  Communicator& home = *Communicator::of(comm);
   auto claim = home.group().claim(source_of(rank), home.filter_for(tag));
   if (!claim && claim.error().cause == Cause::envelope_limit)
     claim = home.group().claim(source_of(rank), home.filter_for(tag), std::chrono::seconds(1));
-  if (claim && claim->message().peer == home.group().rank())
-    unclaimed_.erase(claim->message().immediate);
-  return claim;
+  if (!claim) return tl::unexpected(claim.error());
+  if (claim->message().peer == home.group().rank()) unclaimed_.erase(claim->message().immediate);
+  auto kept = std::make_unique<Claim>(std::move(*claim));
+  Claim* address = kept.get();
+  home.claims.emplace(address, std::move(kept));
+  return address;
+}
+
+bool Messenger::is_from_lost_rank(MPI_Comm comm, const Completion& message) {
+  if (!has_overruled_agent_) return false;
+  const Visit visit(*this);
+  return drop_messages_if_lost(*Communicator::of(comm), message.peer.value);
+}
+
+Claim Messenger::take_back(MPI_Comm comm, const Claim* claim) {
+  const Visit visit(*this);
+  return std::move(*Communicator::of(comm)->claims.extract(claim).mapped());
 }
 
 std::vector<Rank> Messenger::lost_ranks() {
@@ -270,6 +318,22 @@ Request Messenger::trade(Rank to, Rank from, Tag tag, std::uint64_t value) {
   return peers_->trade(to, from, tag, value);
 }
 
+bool Messenger::has_receives() {
+  const Visit visit(*this);
+  collect_all();
+  return !under_way_.select(std::mem_fn(&Transfer::receiving)).empty();
+}
+
+bool Messenger::finish_sends() {
+  const Visit visit(*this);
+  collect_all();
+  take_news();
+  discard_unwanted_messages(false);
+  const Result<> flushed = endpoint_.flush({});
+  return (!flushed && flushed.error().cause == Cause::timed_out) ||
+         !under_way_.select(std::mem_fn(&Transfer::sending)).empty();
+}
+
 bool Messenger::wind_down() {
   const Visit visit(*this);
   // Otherwise each batch of cancelled receives would cost a walk over all the rest.
@@ -277,8 +341,15 @@ bool Messenger::wind_down() {
   take_news();
   if (under_way_.size() == 0 && !peers_->notifying()) return false;
   for (Transfer* receive : under_way_.select(std::mem_fn(&Transfer::receiving))) receive->cancel();
-  for (const auto& [comm, communicator] : communicators_) communicator->discard_messages(*peers_);
+  discard_unwanted_messages(true);
   return true;
+}
+
+void Messenger::discard_unwanted_messages(bool of_farewell) {
+  for (const auto& [comm, communicator] : communicators_) {
+    communicator->discard_messages(*peers_, of_farewell || comm != MPI_COMM_WORLD);
+    communicator->discard_claims(*peers_);
+  }
 }
 
 void Messenger::discard_late_messages() {
@@ -317,6 +388,9 @@ void Messenger::collect_all() {
 void Messenger::settle(Transfer& transfer) {
   if (!transfer.settle()) return;
   strike_off(transfer);
+  if (transfer.receiving() &&
+      drop_messages_if_lost(transfer.communicator(), transfer.req_status.MPI_SOURCE))
+    transfer.abandon(error_of_loss);
   if (transfer.failed_for_loss()) take_news();
   end(transfer);
 }
@@ -325,18 +399,52 @@ void Messenger::take_recent_news() {
   timespec now{};
   ::clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
   const timespec before = std::exchange(news_taken_at_, now);
-  if (now.tv_nsec != before.tv_nsec || now.tv_sec != before.tv_sec) take_news();
+  if (now.tv_nsec != before.tv_nsec || now.tv_sec != before.tv_sec || windows_have_losses())
+    take_news();
 }
 
+bool Messenger::windows_have_losses() const {
+  const Companion* windows = companion;
+  return windows != nullptr && windows->has_losses();
+}
+
+/// The windows hear of a loss before any call can report it.
 void Messenger::take_news() {
-  const Peers::News news = peers_->take_news();
+  const Peers::News news = peers_->take_news(windows_have_losses() ? companion.load()->take_losses()
+                                                                   : std::vector<Loss>{});
+  if (!news.verdicts.empty() && companion != nullptr) companion.load()->adopt(news.verdicts);
   for (const Rejection& rejection : news.rejections) serve(rejection);
+  for (const Revocation& revocation : news.revocations) revoke(revocation);
+  for (const auto& [member, skip] : news.skips) take_skip(skip, member);
   if (!news.losses) return;
   std::vector<Rank> lost = peers_->lost_ranks();
   for (const auto& [witness, rank] : peers_->cuts()) lost.push_back(rank);
   loss_message_.add(lost);
   for (const auto& [comm, communicator] : communicators_) communicator->review(*peers_);
   abandon_broken_collectives();
+  if (news.overrules_agent) overrule_agent();
+}
+
+/// A receive from any source may have matched a survivor's message, so it is only cancelled.
+void Messenger::overrule_agent() {
+  has_overruled_agent_ = true;
+  const auto is_doomed = [&](const Transfer& transfer) {
+    return transfer.communicator().refuses(transfer.call().peer, transfer.call().tag, *peers_);
+  };
+  for (Transfer* transfer : under_way_.select(is_doomed)) {
+    if (transfer->call().peer == MPI_ANY_SOURCE) {
+      transfer->fail_unless_matched();
+      continue;
+    }
+    if (!transfer->settle()) transfer->abandon(error_of_loss);
+    end(*transfer);
+  }
+}
+
+bool Messenger::drop_messages_if_lost(const Communicator& home, int rank) {
+  if (!has_overruled_agent_ || rank < 0 || !peers_->is_lost(home.in_world(rank))) return false;
+  home.discard_messages_from(Rank{rank}, *peers_);
+  return true;
 }
 
 /// Unless a loss has sent the receiver to MPI_Finalize, it has freed the communicator.
@@ -347,6 +455,46 @@ void Messenger::serve(const Rejection& rejection) {
     end(*send);
   }
   peers_->confirm(rejection);
+}
+
+/// The local group of an intercommunicator has its identity, but none of the program's calls.
+void Messenger::take_skip(const Skip& skip, Rank member) {
+  for (const auto& [comm, home] : communicators_) {
+    const bool is_whole =
+        OMPI_COMM_IS_INTER(comm) || std::ssize(home->members()) == ompi_comm_size(comm);
+    if (home->identity() != skip.communicator || !is_whole) continue;
+    home->skipped_calls.note(skip, member, home->members().size());
+    look_for_deserter(*home);
+  }
+}
+
+void Messenger::look_for_deserter(const Communicator& home) {
+  const Revocation revocation{home.identity(), home.skipped_calls.deserter()};
+  if (revocation.culprit == no_rank) return;
+  peers_->tell(std::span(&revocation.culprit, 1), revocation);
+  revoke(revocation);
+}
+
+void Messenger::revoke(const Revocation& revocation) {
+  bool is_news = false;
+  for (const auto& [comm, home] : communicators_) {
+    if (home->identity() == revocation.communicator)
+      is_news |= home->revoke(revocation.culprit, *peers_);
+  }
+  if (!is_news) return;
+  loss_message_.blame(revocation.culprit);
+  abandon_broken_collectives();
+}
+
+void Messenger::revoke_for_own_error(Communicator& home, int error) {
+  if (home.broken() || home.members().size() == 1) return;
+  home.own_error = error;
+  revoke({home.identity(), peers_->world().rank()});
+}
+
+void Messenger::count_failure(const Communicator& home) {
+  ++failures_;
+  if (!home.is_only_revoked()) has_told_of_loss_ = true;
 }
 
 void Messenger::strike_off(Transfer& transfer) {
@@ -362,6 +510,8 @@ void Messenger::end(Transfer& transfer) {
   strike_off(transfer);
   step_has_ended_ |= is_of_schedule(transfer.call().tag);
   if (transfer.req_status.MPI_ERROR != MPI_SUCCESS) has_failed_any_ = true;
+  if (transfer.spoils_collective())
+    revoke_for_own_error(transfer.communicator(), transfer.req_status.MPI_ERROR);
   if (transfer.failed_for_loss()) {
     Communicator& home = transfer.communicator();
     if (transfer.culprit().value >= 0) loss_message_.blame(home.in_world(transfer.culprit().value));
@@ -374,7 +524,7 @@ void Messenger::end(Transfer& transfer) {
       if (transfer.call().peer == MPI_ANY_SOURCE && !is_collective(transfer.call().tag)) {
         home.note_report(MPI_ANY_SOURCE, transfer.call().tag, *peers_);
       }
-      ++failures_;
+      count_failure(home);
     }
   }
   (first_ended_ == nullptr ? first_ended_ : last_ended_->next_ended) = &transfer;
@@ -382,8 +532,8 @@ void Messenger::end(Transfer& transfer) {
 }
 
 void Messenger::abandon_broken_collectives() {
-  const auto is_doomed = [](const Transfer& transfer) {
-    return is_collective(transfer.call().tag) && transfer.communicator().broken();
+  const auto is_doomed = [&](const Transfer& transfer) {
+    return transfer.communicator().refuses(MPI_PROC_NULL, transfer.call().tag, *peers_);
   };
   for (Transfer* transfer : under_way_.select(is_doomed)) {
     if (!transfer->settle()) transfer->abandon(error_of_loss);

@@ -55,27 +55,44 @@ class Messenger {
   /// Null until the first window is made.
   std::atomic<Companion*> companion = nullptr;
 
+  /// Comes before each collective call. Returns false if the communicator's collectives are broken.
+  bool enter_collective(MPI_Comm comm);
+  /// In place of that, for a call that Open MPI has refused for its arguments.
+  void skip_collective(MPI_Comm comm);
+  /// For a collective that has failed at this member alone, with that error. It and all later ones
+  /// then fail at every member, so that none waits for this one or takes its next call for it.
+  void revoke_collectives(MPI_Comm comm, int error);
+
   /// Whether a call fails for a loss without being posted.
   bool would_fail(MPI_Comm comm, int rank, int tag);
   /// The same, for a call that then reports the loss to the program at once.
   bool refuses(MPI_Comm comm, int rank, int tag);
   /// For a call that has failed by itself, and is about to say so.
   void note_report(MPI_Comm comm, int rank, int tag);
-  /// How many calls and transfers have reported a loss.
+  /// How many calls and transfers have reported a loss or a revocation.
   [[nodiscard]] std::uint64_t failures() const { return failures_; }
+  [[nodiscard]] bool has_told_of_loss() const { return has_told_of_loss_; }
   /// Whether any transfer has ended with an error, of whatever kind.
   [[nodiscard]] bool has_failed_any() const { return has_failed_any_; }
-  Result<Claim> claim(MPI_Comm comm, int rank, int tag);
+  /// The communicator keeps the claim until it is taken back.
+  Result<Claim*> claim(MPI_Comm comm, int rank, int tag);
+  Claim take_back(MPI_Comm comm, const Claim* claim);
+  /// For what a probe has found. If so, that message has been dropped.
+  bool is_from_lost_rank(MPI_Comm comm, const Completion& message);
 
   // As in `Peers`.
   std::vector<Rank> lost_ranks();
   bool divided(std::span<const Rank> ranks);
   Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
 
-  /// For MPI_Finalize: cancels the receives, and drops what has arrived. Returns whether
-  /// anything is still under way.
+  // For MPI_Finalize.
+
+  bool has_receives();
+  /// Drops the messages that no receive wants. Returns whether a send is still under way.
+  bool finish_sends();
+  /// The same, but it cancels the receives. Returns whether anything is still under way.
   bool wind_down();
-  /// Also for MPI_Finalize: drops what has arrived for communicators that have been freed.
+  /// Drops what has arrived for communicators that have been freed.
   void discard_late_messages();
 
  private:
@@ -96,8 +113,19 @@ class Messenger {
   void settle(Transfer& transfer);
   /// Takes in the news, unless that has been done in this tick of the kernel's clock.
   void take_recent_news();
+  [[nodiscard]] bool windows_have_losses() const;
   void take_news();
+  /// Fails what the agent would, if it knew of all the losses.
+  void overrule_agent();
+  /// The agent still delivers the messages of a rank of whose loss it doesn't know.
+  bool drop_messages_if_lost(const Communicator& home, int rank);
   void serve(const Rejection& rejection);
+  void take_skip(const Skip& skip, Rank member);
+  void look_for_deserter(const Communicator& home);
+  void revoke(const Revocation& revocation);
+  void revoke_for_own_error(Communicator& home, int error);
+  void count_failure(const Communicator& home);
+  void discard_unwanted_messages(bool of_farewell);
   void strike_off(Transfer& transfer);
   void end(Transfer& transfer);
   void abandon_broken_collectives();
@@ -121,6 +149,8 @@ class Messenger {
   Transfer* last_ended_ = nullptr;
   std::uint64_t last_serial_ = 0;
   std::atomic<std::uint64_t> failures_ = 0;
+  std::atomic<bool> has_told_of_loss_ = false;
+  std::atomic<bool> has_overruled_agent_ = false;
   std::atomic<bool> has_failed_any_ = false;
 };
 

@@ -18,9 +18,16 @@ constexpr std::uint64_t assembly_bit = std::uint64_t{1} << 63;
 /// The immediate of a notice. One of a cut lists the ranks that its sender has lost.
 constexpr std::uint64_t notice_of_cut = 0;
 constexpr std::uint64_t notice_of_rejection = 1;
+constexpr std::uint64_t notice_of_revocation = 2;
+constexpr std::uint64_t notice_of_skip = 3;
+/// The sender has given the receiver up, though their agents have not.
+constexpr std::uint64_t notice_of_parting = 4;
 
-bool is_own_loss(Cause cause) {
-  return cause == Cause::self_stopped || cause == Cause::agent_lost;
+template <typename Value>
+Value read(const std::vector<std::byte>& notice) {
+  Value value{};
+  std::memcpy(&value, notice.data(), sizeof(value));
+  return value;
 }
 
 /// After a failure the claim stays, since a sender that was only cut off may not have heard.
@@ -34,7 +41,7 @@ Peers::Peers(const Endpoint& endpoint, Group world)
     : endpoint_(endpoint),
       world_(std::move(world)),
       lost_(world_.size()),
-      incoming_(std::max(sizeof(Rejection::serial), lost_.size() * sizeof(Rank))) {
+      incoming_(std::max(sizeof(Skip), lost_.size() * sizeof(Rank))) {
   listen();
   if (world_.size() <= largest_small_world) return;
   // The agent goes on watching every rank after the wildcard has ended. No notice has come yet.
@@ -42,7 +49,7 @@ Peers::Peers(const Endpoint& endpoint, Group world)
   relay_ = std::make_unique<Relay>(world_, relay_tag, notice_tag);
 }
 
-Peers::News Peers::take_news() {
+Peers::News Peers::take_news(std::vector<Loss> adopted) {
   News news;
   while (!outgoing_.empty() && outgoing_.front().send.test()) outgoing_.pop_front();
   send_notices();
@@ -54,12 +61,14 @@ Peers::News Peers::take_news() {
   for (bool more = !isolated_; more;) {
     const bool heard = listening_.valid() && listening_.test();
     more = heard && listening_.wait().has_value();
-    if (heard) take_notice(news);
+    if (heard) take_notice(news, adopted);
     // A wildcard works again only once the losses are acknowledged.
     take_losses(news);
     if (isolated_) break;
     if (heard) listen_again();
   }
+  if (!adopted.empty()) adopt(adopted, news);
+  if (!isolated_) tell_of_cuts(news.verdicts);
   return news;
 }
 
@@ -82,6 +91,14 @@ void Peers::confirm(const Rejection& rejection) {
   notify(rejection.receiver, Tag{rejection.serial | confirmation_bit}, {}, 0);
 }
 
+void Peers::tell(std::span<const Rank> ranks, const Revocation& revocation) {
+  notify_others(ranks, std::span(&revocation, 1), notice_of_revocation);
+}
+
+void Peers::tell(std::span<const Rank> ranks, const Skip& skip) {
+  notify_others(ranks, std::span(&skip, 1), notice_of_skip);
+}
+
 Request Peers::trade(Rank to, Rank from, Tag tag, std::uint64_t value) {
   tag.value |= assembly_bit;
   notify(to, tag, {}, value);
@@ -96,14 +113,19 @@ std::vector<Rank> Peers::lost_ranks() const {
   return ranks;
 }
 
-void Peers::take_notice(News& news) {
+void Peers::take_notice(News& news, std::vector<Loss>& adopted) {
   const Result<Completion> notice = listening_.wait();
   if (!notice) {
-    if (is_own_loss(notice.error().cause)) lose_all(news);
+    if (is_own_loss(notice.error().cause)) lose_all(notice.error().cause, news);
   } else if (notice->immediate == notice_of_rejection) {
-    Rejection& rejection = news.rejections.emplace_back(Rejection{notice->peer, 0});
-    std::memcpy(&rejection.serial, incoming_.data(), sizeof(rejection.serial));
-  } else {
+    news.rejections.push_back({notice->peer, read<std::uint64_t>(incoming_)});
+  } else if (notice->immediate == notice_of_revocation) {
+    news.revocations.push_back(read<Revocation>(incoming_));
+  } else if (notice->immediate == notice_of_skip) {
+    news.skips.emplace_back(notice->peer, read<Skip>(incoming_));
+  } else if (notice->immediate == notice_of_parting) {
+    adopted.push_back({notice->peer, Cause::peer_returned});
+  } else if (!is_lost(notice->peer)) {
     std::vector<Rank> ranks(notice->length / sizeof(Rank));
     std::memcpy(ranks.data(), incoming_.data(), ranks.size() * sizeof(Rank));
     for (const Rank rank : ranks) {
@@ -112,29 +134,56 @@ void Peers::take_notice(News& news) {
   }
 }
 
-void Peers::take_losses(News& news) {
-  std::vector<Rank> unseen_by_others;
-  while (const auto event = endpoint_.next_event()) {
-    if (is_own_loss(event->cause)) return lose_all(news);
+void Peers::take_losses(News& news, Timeout timeout) {
+  while (const auto event = endpoint_.next_event(std::exchange(timeout, {}))) {
+    if (is_own_loss(event->cause)) return lose_all(event->cause, news);
     if (event->change == PeerChange::lost) endpoint_.give_up(*event);
     const Rank rank = world_.rank_of(*event);
-    if (rank == no_rank || is_lost(rank) || event->cause == Cause::peer_left) continue;
-    lost_[rank.value] = any_lost_ = news.losses = true;
-    if (event->cause != Cause::peer_died) unseen_by_others.push_back(rank);
-  }
-  if (relay_) cut_off_.insert(cut_off_.end(), unseen_by_others.begin(), unseen_by_others.end());
-  if (relay_ || unseen_by_others.empty()) return;
-  for (Rank rank; rank.value < world_.size(); ++rank.value) {
-    if (rank != world_.rank() && !is_lost(rank)) {
-      notify(rank, notice_tag, std::span(unseen_by_others), notice_of_cut);
-    }
+    if (rank == no_rank || event->cause == Cause::peer_left) continue;
+    lose({rank, event->cause == Cause::none ? Cause::peer_returned : event->cause}, news);
   }
 }
 
+void Peers::adopt(std::span<const Loss> losses, News& news) {
+  using Clock = std::chrono::steady_clock;
+  const auto is_known = [&](Loss loss) {
+    return is_own_loss(loss.cause) ? isolated_ : is_lost(loss.rank);
+  };
+  for (const auto end = Clock::now() + patience_for_verdict;
+       !std::ranges::all_of(losses, is_known) && Clock::now() < end;) {
+    take_losses(news, std::chrono::milliseconds(10));
+  }
+  for (const Loss& loss : losses) {
+    if (is_known(loss)) continue;
+    news.overrules_agent = true;
+    const std::size_t first = news.verdicts.size();
+    is_own_loss(loss.cause) ? lose_all(loss.cause, news) : lose(loss, news);
+    for (const Loss& verdict : std::span(news.verdicts).subspan(first))
+      notify(verdict.rank, notice_tag, {}, notice_of_parting);
+  }
+}
+
+void Peers::lose(Loss loss, News& news) {
+  if (is_lost(loss.rank)) return;
+  lost_[loss.rank.value] = any_lost_ = news.losses = true;
+  news.verdicts.push_back(loss);
+}
+
 /// Messages to this rank itself may be lost too.
-void Peers::lose_all(News& news) {
-  lost_.assign(lost_.size(), true);
-  isolated_ = any_lost_ = news.losses = true;
+void Peers::lose_all(Cause cause, News& news) {
+  for (Rank rank; rank.value < world_.size(); ++rank.value) lose({rank, cause}, news);
+  isolated_ = true;
+}
+
+void Peers::tell_of_cuts(std::span<const Loss> verdicts) {
+  std::vector<Rank> unseen_by_others;
+  for (const Loss& loss : verdicts) {
+    if (loss.cause != Cause::peer_died) unseen_by_others.push_back(loss.rank);
+  }
+  if (relay_) cut_off_.insert(cut_off_.end(), unseen_by_others.begin(), unseen_by_others.end());
+  if (relay_ || unseen_by_others.empty()) return;
+  for (Rank rank; rank.value < world_.size(); ++rank.value)
+    notify_others(std::span(&rank, 1), std::span(unseen_by_others), notice_of_cut);
 }
 
 void Peers::listen() {
@@ -151,6 +200,12 @@ void Peers::listen_again() {
 void Peers::notify(Rank rank, Tag tag, ConstBytes bytes, std::uint64_t immediate) {
   unsent_.push_back({rank, tag, immediate, {bytes.begin(), bytes.end()}, {}});
   send_notices();
+}
+
+void Peers::notify_others(std::span<const Rank> ranks, ConstBytes bytes, std::uint64_t immediate) {
+  for (const Rank rank : ranks) {
+    if (rank != world_.rank() && !is_lost(rank)) notify(rank, notice_tag, bytes, immediate);
+  }
 }
 
 /// Another rank waits for each, so one that finds no room is tried again, ahead of the rest.

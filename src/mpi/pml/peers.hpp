@@ -12,7 +12,9 @@
 #include <set>
 #include <vector>
 
+#include "mpi/pml/loss.hpp"
 #include "mpi/pml/relay.hpp"
+#include "mpi/pml/skipped_calls.hpp"
 
 namespace orrery::mpi::pml {
 
@@ -32,19 +34,31 @@ struct Rejection {
   std::uint64_t serial;
 };
 
+/// A member's word that a communicator's collectives have failed, though nobody need be lost.
+struct Revocation {
+  std::uint64_t communicator;
+  Rank culprit;  ///< In the world.
+  std::uint32_t unused = 0;
+};
+
 class Peers {
  public:
   struct News {
-    bool losses = false;
+    bool losses = false;         ///< This rank's, or those of others.
+    std::vector<Loss> verdicts;  ///< This rank's.
+    /// Whether the agent doesn't know of one of those, and so fails nothing for it.
+    bool overrules_agent = false;
     std::vector<Rejection> rejections;
+    std::vector<Revocation> revocations;
+    std::vector<std::pair<Rank, Skip>> skips;
   };
 
   /// `world` has every rank, in the context for notices.
   Peers(const Endpoint& endpoint, Group world);
 
   [[nodiscard]] const Group& world() const { return world_; }
-  /// Takes in all that the agent and the other ranks have reported.
-  News take_news();
+  /// Takes in all that the agent and the other ranks have reported, and the windows' losses.
+  News take_news(std::vector<Loss> adopted);
 
   [[nodiscard]] bool is_lost(Rank rank) const { return lost_[rank.value]; }
   [[nodiscard]] bool any_lost() const { return any_lost_; }
@@ -59,6 +73,9 @@ class Peers {
   /// that the send has ended, or until the endpoint has left.
   void reject(Rank sender, Claim claim);
   void confirm(const Rejection& rejection);
+  /// These two leave out this rank, and those that are lost.
+  void tell(std::span<const Rank> ranks, const Revocation& revocation);
+  void tell(std::span<const Rank> ranks, const Skip& skip);
   /// For an `Assembly`. The request ends with the other's value as its immediate.
   Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
   /// Whether something that this rank had to tell another is still on its way.
@@ -67,12 +84,16 @@ class Peers {
   }
 
  private:
-  void take_notice(News& news);
-  void take_losses(News& news);
-  void lose_all(News& news);
+  void take_notice(News& news, std::vector<Loss>& adopted);
+  void take_losses(News& news, Timeout timeout = {});
+  void adopt(std::span<const Loss> losses, News& news);
+  void lose(Loss loss, News& news);
+  void lose_all(Cause cause, News& news);
+  void tell_of_cuts(std::span<const Loss> verdicts);
   void listen();
   void listen_again();
   void notify(Rank rank, Tag tag, ConstBytes bytes, std::uint64_t immediate);
+  void notify_others(std::span<const Rank> ranks, ConstBytes bytes, std::uint64_t immediate);
   void send_notices();
 
   struct Notice {

@@ -35,11 +35,11 @@ Result<Completion> peek(const Probe& probe, Timeout timeout) {
 }
 
 Result<Completion> take(const Probe& probe) {
-  return Messenger::instance->claim(probe.comm, probe.from, probe.tag).map([&](Claim claim) {
-    const Completion found = claim.message();
+  return Messenger::instance->claim(probe.comm, probe.from, probe.tag).map([&](Claim* claim) {
+    const Completion found = claim->message();
     MPI_Message message = *probe.message = OBJ_NEW(ompi_message_t);
     message->comm = probe.comm;
-    message->req_ptr = new Claim(std::move(claim));
+    message->req_ptr = claim;
     message->peer = found.peer.value;
     message->count = found.length;
     OBJ_RETAIN(probe.comm);
@@ -52,6 +52,7 @@ int look(const Probe& probe, Timeout timeout, int* found) {
   if (probe.message != nullptr) *probe.message = MPI_MESSAGE_NULL;
   if (Messenger::instance->refuses(probe.comm, probe.from, probe.tag)) return error_of_loss;
   Result<Completion> message = peek(probe, timeout);
+  if (message && Messenger::instance->is_from_lost_rank(probe.comm, *message)) return OMPI_SUCCESS;
   if (message && probe.message != nullptr) message = take(probe);
   if (message) {
     *found = 1;

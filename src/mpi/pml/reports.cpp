@@ -3,6 +3,9 @@
 // This needs the configuration that the header above has brought in.
 #include <ompi/errhandler/errhandler.h>
 
+#include <algorithm>
+#include <array>
+#include <cstring>
 #include <span>
 #include <string_view>
 
@@ -21,12 +24,34 @@ thread_local int latest_source = MPI_PROC_NULL;
 /// for a nonblocking collective, whichever communicator that was on.
 thread_local bool for_requests = false;
 
+/// Whether the next one is for a collective that has failed, but has taken all its steps.
+thread_local bool for_finished_collective = false;
+
+/// Whether the call is a collective on that communicator. Open MPI 4 gives some errors to
+/// MPI_COMM_WORLD, whichever communicator the call was on.
+bool is_collective_on(MPI_Comm comm, const char* call, int error) {
+  const auto has = [&](const char* word) { return ::strcasestr(call, word) != nullptr; };
+  constexpr std::array words{"barrier",  "bcast",       "gather",      "scatter",
+                             "alltoall", "reduce",      "scan",        "comm_split",
+                             "comm_dup", "cart_create", "graph_create"};
+  if (call == nullptr || has("reduce_local") || std::ranges::none_of(words, has)) return false;
+  const bool may_be_misplaced = error == MPI_ERR_COMM || error == MPI_ERR_TOPOLOGY ||
+                                (error == MPI_ERR_BUFFER && has("allreduce")) ||
+                                (error == MPI_ERR_ARG && has("alltoall"));
+  return OMPI_MAJOR_VERSION >= 5 || comm != MPI_COMM_WORLD || !may_be_misplaced;
+}
+
 int report_error(ompi_errhandler_t* handler, void* object, int kind, int error, const char* call) {
   const bool of_call = !std::exchange(for_requests, false) && kind == OMPI_ERRHANDLER_TYPE_COMM;
   // Open MPI turns an error in the making of a communicator into the second of these.
   const bool of_loss = error == error_of_loss || error == MPI_ERR_INTERN;
+  auto* comm = static_cast<MPI_Comm>(object);
+  if (!std::exchange(for_finished_collective, false) && of_call &&
+      is_collective_on(comm, call, error) && handler != MPI_ERRORS_ARE_FATAL &&
+      Messenger::instance != nullptr) {
+    Messenger::instance->skip_collective(comm);
+  }
   if (of_call && of_loss && Messenger::instance != nullptr) {
-    auto* comm = static_cast<MPI_Comm>(object);
     if (call != nullptr && std::string_view(call).starts_with("MPI_Sendrecv")) {
       if (comm == latest_comm && !ompi_comm_peer_invalid(comm, latest_source))
         Messenger::instance->note_report(comm, latest_source, 0);
@@ -70,6 +95,10 @@ int hand_over_errors(int count, MPI_Request* requests, const char* call) {
   const int error = ompi_errhandler_request_invoke(count, requests, call);
   for_requests = false;
   return error;
+}
+
+void note_finished_collective() {
+  for_finished_collective = true;
 }
 
 void remember_receive(MPI_Comm comm, int source) {

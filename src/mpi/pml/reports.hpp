@@ -3,6 +3,8 @@
 // A receive from any source fails for a loss unless another call has reported it. A failed message
 // is no such report: Open MPI ignores some failures in the making of a communicator, and a program
 // may free a request, or wait for it only after that receive.
+//
+// This is also the only sign of a collective that Open MPI has refused for its arguments.
 #pragma once
 
 #include "mpi/open_mpi.hpp"
@@ -19,6 +21,9 @@ void note_report_of(MPI_Request request);
 int hand_over_errors(int count, MPI_Request* requests, const char* call);
 /// Both of the above.
 int report_failed_requests(int count, MPI_Request* requests, const char* call);
+
+/// For a blocking collective that is about to return an error, but has taken all its steps.
+void note_finished_collective();
 
 /// For each nonblocking receive. MPI_Sendrecv reports the failure of one without its request.
 void remember_receive(MPI_Comm comm, int source);

@@ -200,8 +200,8 @@ bool Transfer::settle() {
   }
   const Cause cause = outcome ? Cause::none : outcome.error().cause;
   native_ = {};
-  // A send also ends so if its message is dropped at the other end.
-  const bool dropped = cause == Cause::cancelled && sending() && !cancelling_;
+  // A send also ends so if its message is dropped at the other end, and a receive for a loss.
+  const bool dropped = cause == Cause::cancelled && !cancelling_;
   req_status.MPI_ERROR = dropped ? error_of_loss : error_for(cause);
   req_status._cancelled = cause == Cause::cancelled && !dropped ? 1 : 0;
   if (sending() || (!outcome && cause != Cause::truncated)) return true;

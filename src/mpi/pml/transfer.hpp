@@ -94,6 +94,8 @@ class Transfer : public ompi_request_t {
   [[nodiscard]] bool has_copy() const { return payload_.is_staged(); }
   /// The agents decide whether it succeeds, with no call of the other rank's.
   void cancel();
+  /// For a receive, which then ends with the error of a loss.
+  void fail_unless_matched() { native_.cancel(); }
   /// Takes the outcome, if there is one yet.
   bool settle();
   /// Ends it with an error, once nothing can touch its buffer.
@@ -103,6 +105,14 @@ class Transfer : public ompi_request_t {
   /// Such a send can be cancelled even after its end.
   void cancel_if_rejected();
   [[nodiscard]] bool failed_for_loss() const { return req_status.MPI_ERROR == error_of_loss; }
+  /// Whether it is a step of a collective, and has failed for a reason that other members don't
+  /// see.
+  [[nodiscard]] bool spoils_collective() const {
+    const int error = req_status.MPI_ERROR;
+    if (error == MPI_SUCCESS || error == error_of_loss || !is_collective(call_.tag)) return false;
+    // The root of a blocking gather goes on past a part that is too long.
+    return error != MPI_ERR_TRUNCATE || call_.tag != MCA_COLL_BASE_TAG_GATHER;
+  }
   /// The member that a collective has failed for, if that is known.
   [[nodiscard]] Rank culprit() const { return culprit_; }
 

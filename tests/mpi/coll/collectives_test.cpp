@@ -43,6 +43,12 @@ TEST(MpiCollectivesOverOrrery, LongBlocksAndOnesThatDoNotFitAreHandled) {
   EXPECT_THAT(find_all(job.output(), "(done)"), testing::SizeIs(4));
 }
 
+TEST(MpiCollectivesOverOrrery, AMemberThatFailsByItselfFailsThemAtAll) {
+  Command job(orrery_run_over_provider("--machines 2 --ranks-per-machine 2", {MPI_DESERTERS}));
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(find_all(job.output(), "(done)"), testing::SizeIs(4));
+}
+
 INSTANTIATE_TEST_SUITE_P(, MpiCollectives, testing::Values("orrery", "open-mpi"),
                          [](const auto& test) { return test.index == 0 ? "orrery" : "open_mpi"; });
 

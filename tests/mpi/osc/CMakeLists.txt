@@ -14,11 +14,13 @@ window_program(window_joins window_corners.cpp)
 window_program(window_neighbours window_neighbours.cpp)
 window_program(window_random window_random.cpp)
 window_program(window_survivors window_survivors.cpp)
+window_program(window_verdicts window_verdicts.cpp)
 target_compile_definitions(window_joins PRIVATE JOINS)
 target_link_libraries(window_joins PRIVATE orrery)
 
 target_sources(mpi_test PRIVATE ${PROJECT_SOURCE_DIR}/src/mpi/osc/window_lock.cpp
-                                ${PROJECT_SOURCE_DIR}/src/mpi/osc/gate.cpp)
+                                ${PROJECT_SOURCE_DIR}/src/mpi/osc/gate.cpp
+                                ${PROJECT_SOURCE_DIR}/src/mpi/osc/gate_lanes.cpp)
 
 if(ORRERY_SANITIZERS)
   return()

@@ -1,4 +1,5 @@
 // window_corners NAME...: things that random programs don't do. It needs at least three ranks.
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -330,6 +331,48 @@ void cleared_environment() {
   require((rank != 0 || window.values[0] == size) && std::getenv("ORRERY_RANK") == nullptr);
 }
 
+/// Rank 0's accesses to rank 1 fail, with nobody lost.
+void fail_accesses(MPI_Win window, void* buffer, int length, int error) {
+  MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+  const auto access = [&](auto call) {
+    require(rank != 0 ||
+            call(buffer, length, MPI_BYTE, 1, 0, length, MPI_BYTE, window) == MPI_SUCCESS);
+  };
+  const auto fence_fails_below = [&](int end) {
+    require(MPI_Win_fence(0, window) == (rank < end ? error : MPI_SUCCESS));
+  };
+  for (int round = 0; round < 10; ++round) {
+    fence_fails_below(0);
+    access(MPI_Put);
+    fence_fails_below(2);
+    access(MPI_Get);
+    fence_fails_below(1);
+  }
+  for (const int outcome : {error, MPI_SUCCESS}) {
+    if (rank == 1) MPI_Win_post(Ranks({0}), 0, window);
+    if (rank == 0) MPI_Win_start(Ranks({1}), 0, window);
+    if (outcome == error) access(MPI_Put);
+    require(rank > 1 || (rank == 0 ? MPI_Win_complete : MPI_Win_wait)(window) == outcome);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Win_lock_all(0, window);
+  access(MPI_Put);
+  require(MPI_Win_flush(1, window) == (rank == 0 ? error : MPI_SUCCESS));
+  require(MPI_Win_unlock_all(window) == MPI_SUCCESS);
+  fence_fails_below(0);
+}
+
+void failed_stores() {
+  constexpr int length = 1 << 20;
+  void* unreadable = ::mmap(nullptr, length, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  fail_accesses(Window<char>(length), unreadable, length, MPI_ERR_BUFFER);
+  MPI_Win dynamic;
+  MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_WORLD, &dynamic);
+  char value = 0;
+  fail_accesses(dynamic, &value, 1, MPI_ERR_RMA_RANGE);
+  MPI_Win_free(&dynamic);
+}
+
 #ifdef JOINS
 void own_join() {
   Window<long> window(1);
@@ -352,6 +395,7 @@ const std::map<std::string, void (*)()> corners{
     {"pairs", pairs},
     {"shared", shared},
     {"mistakes", mistakes},
+    {"failed_stores", failed_stores},
     {"leftovers", leftovers},
     {"long_stop", long_stop},
     {"early_stop", early_stop},

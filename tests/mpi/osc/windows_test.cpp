@@ -64,6 +64,10 @@ TEST_P(MpiWindows, LongAccessesEndWithTheirEpochs) {
   expect_done(two_by_two, 4, {WINDOW_CORNERS, "long_accesses"});
 }
 
+TEST_P(MpiWindows, AFailedStoreFailsTheEpochAtItsTarget) {
+  expect_done("--machines 3 --on-failure continue", 3, {WINDOW_CORNERS, "failed_stores"});
+}
+
 TEST_P(MpiWindows, ThreadsShareThem) {
   expect_done("--machines 3", 3, {WINDOW_CORNERS, "threads"});
 }
@@ -108,6 +112,15 @@ TEST_P(MpiWindows, FortranProgramsWork) {
 
 INSTANTIATE_TEST_SUITE_P(, MpiWindows, testing::Bool(),
                          [](const auto& test) { return test.param ? "OverOrrery" : "OnOpenMpi"; });
+
+TEST(MpiWindowsOverOrrery, ShareTheirLossesWithTheMessages) {
+  for (const char* endpoint : {"messages", "windows"}) {
+    Command job(orrery_run_over_provider("--ranks-per-machine 3 --on-failure continue",
+                                         {WINDOW_VERDICTS, endpoint}));
+    EXPECT_EQ(job.wait(), 0);
+    EXPECT_THAT(find_all(job.output(), "(done)"), SizeIs(3));
+  }
+}
 
 TEST(MpiWindowsOnOpenMpi, WaitForAStoppedRankAsOpenMpiDoes) {
   Command job(orrery_run_on_open_mpi(two_by_two, {WINDOW_CORNERS, "long_stop"}));

@@ -336,6 +336,20 @@ void use_file() {
   CHECK(open(&file) != MPI_SUCCESS);
 }
 
+int class_in_handler = MPI_SUCCESS;
+
+// NOLINTNEXTLINE(cert-dcl50-cpp, readability-non-const-parameter): MPI prescribes the signature.
+void note_error(MPI_Comm* /*comm*/, int* error, ...) {
+  MPI_Error_class(*error, &class_in_handler);
+}
+
+void note_errors_in_handler() {
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  MPI_Comm_create_errhandler(note_error, &handler);
+  MPI_Comm_set_errhandler(world, handler);
+  MPI_Errhandler_free(&handler);
+}
+
 void check_that_error_names_victim() {
   CHECK(MPI_Recv(nullptr, 0, MPI_INT, victim, 0, world, MPI_STATUS_IGNORE) == MPI_ERR_OTHER);
   std::string text(MPI_MAX_ERROR_STRING, ' ');
@@ -367,6 +381,7 @@ int main(int count, char** arguments) {
   } else if (name.starts_with("leader") || name == "absent_leader0") {
     make_intercommunicators(name.back() - '0', name.starts_with("leader"));
   } else if (name == "finalize") {
+    note_errors_in_handler();
     lose_victim();
   } else {
     // As in "small3", or "inter0": the size of the messages or the communicator, and an index.
@@ -377,5 +392,6 @@ int main(int count, char** arguments) {
   if (name != "finalize") check_that_error_names_victim();
   // It fails only if no other call has told of the loss.
   CHECK((MPI_Finalize() == MPI_SUCCESS) == (name != "finalize"));
+  CHECK(name != "finalize" || class_in_handler == MPI_ERR_OTHER);
   std::printf("finalized at %.2f s\n", seconds());
 }
