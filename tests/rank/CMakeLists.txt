@@ -124,7 +124,7 @@ if(NOT ORRERY_SANITIZERS)
 endif()
 
 # Each of these leaves its job damaged, and so has one to itself.
-foreach(fault DeadMember AnExitingRank KilledAgent StoppedAgent PausedAgent SilentMachine LocalReadsEndAtAWithdrawal
+foreach(fault DeadMember AnExitingRank AnExitAfter KilledAgent StoppedAgent PausedAgent SilentMachine LocalReadsEndAtAWithdrawal
               LocalReadsEndWithTheirOwner LocalReadsEndWithTheAgent FurtherEndpoints FlushReports
               GroupsOfOneContext AFailureOutlives StartedCollectives)
   conformance(fault.${fault} Fault.${fault}* LAUNCH --machines 2 --ranks-per-machine 2

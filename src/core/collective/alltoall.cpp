@@ -262,10 +262,16 @@ void alltoall_pairwise(Builder& builder) {
     sources.push_back(call.in_place ? builder.scratch(block.length) : input + block.offset);
     builder.copy(input + block.offset, sources.back(), block.length);
   }
-  builder.in_window(size - 1, window, [&](std::size_t index) {
+  const auto receive = [&](std::size_t index) {
     const int from = ahead(size - 1 - index);
-    const int to = ahead(index + 1);
     builder.receive(from, output + received[from].offset, received[from].length);
+  };
+  // A member can then finish, and exit, only once its messages have their receives.
+  const bool receives_first = size - 1 <= window;
+  for (std::size_t index = 0; receives_first && index < size - 1; ++index) receive(index);
+  builder.in_window(size - 1, window, [&](std::size_t index) {
+    const int to = ahead(index + 1);
+    if (!receives_first) receive(index);
     builder.send(to, sources[index + 1], sent[to].length);
   });
   builder.copy(sources[0], output + received[builder.self].offset, sent[builder.self].length);

@@ -134,11 +134,18 @@ void swap_blocks(Builder& builder, const Stages& stages, Place all,
   for (std::size_t index = 0; index < stages.size(); ++index) {
     const Stage& stage = stages[index];
     const Range own = bytes_of(stage.contributors[stage.self]);
-    send_to_owners(builder, stage, all + own.begin, own.size());
-    builder.await(arrivals[index]);
-    if (stage.is_owner()) continue;
+    if (stage.is_owner()) {
+      send_to_owners(builder, stage, all + own.begin, own.size());
+      builder.await(arrivals[index]);
+      continue;
+    }
+    // The answer finds its receive posted, and so is taken even if the owner exits right after it.
     builder.await_all();
-    builder.await(builder.receive(stage.rank(0), all, total));
+    const Place copy = builder.scratch(own.size());
+    builder.copy(all + own.begin, copy, own.size());
+    const Messages answer = builder.receive(stage.rank(0), all, total);
+    send_to_owners(builder, stage, copy, own.size());
+    builder.await(answer);
   }
   send_to_the_rest(builder, stages, all, total);
 }

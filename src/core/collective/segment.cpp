@@ -65,6 +65,11 @@ bool Segment::has_news() const {
   return are_there || std::ranges::any_of(awaited_, &Member::has_withdrawn);
 }
 
+bool Segment::awaits(int rank) const {
+  const auto member = std::ranges::find(awaited_, rank, &Member::rank);
+  return member != awaited_.end() && !has_published(*member, awaited_phase_);
+}
+
 /// The others keep the line with the flag in their caches for as long as it is not written.
 void Segment::finish_round() {
   succeeded_ = round_;

@@ -79,6 +79,8 @@ class Segment {
   [[nodiscard]] bool has_entered(const Member& member) const { return has_published(member, 0); }
   /// Whether the last `meet` or `read`, which found a publication absent, would now get further.
   [[nodiscard]] bool has_news() const;
+  /// Whether it still lacks a publication of the member with that rank.
+  [[nodiscard]] bool awaits(int rank) const;
   /// For the rest of the round.
   void ask_to_be_woken() { own_.is_asleep = 1; }
   /// Whether that member may yet read what this one has published in a round that succeeded here.

@@ -9,6 +9,7 @@ void SparseExchange::start(const Schedule& barrier, std::span<const Parcel> outg
   store_ = &store;
   phase_ = Phase::entering;
   sending_ = receiving_ = {};
+  heard_from_.reset();
   executor_.start(barrier);
 }
 
@@ -39,10 +40,12 @@ void SparseExchange::listen() {
 
 void SparseExchange::receive_parcels() {
   while (take_arrivals() || receiving_.size() < window) {
-    const std::optional<int> from = messages_.take(listening_slot());
-    if (!from) return;
-    const ByteSpan room = store_->make_room(*from, heard_length_);
-    messages_.receive(slots_of(receiving_.end++) + 2, *from, Stream::data, room);
+    if (!heard_from_) heard_from_ = messages_.take(listening_slot());
+    if (!heard_from_) return;
+    const std::optional<ByteSpan> room = store_->make_room(*heard_from_, heard_length_);
+    if (!room) return;
+    messages_.receive(slots_of(receiving_.end++) + 2, *heard_from_, Stream::data, *room);
+    heard_from_.reset();
     listen();
   }
 }

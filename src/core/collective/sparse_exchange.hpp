@@ -20,8 +20,9 @@ namespace orrery::collective {
 /// Where the parcels that arrive are kept.
 class ParcelStore {
  public:
-  /// The room stays where it is. It may throw `std::bad_alloc`.
-  virtual ByteSpan make_room(int from, std::size_t length) = 0;
+  /// The room stays where it is. It may throw `std::bad_alloc`. A store that needs more time gives
+  /// nothing, sees to another `advance`, and is then asked for the same room again.
+  virtual std::optional<ByteSpan> make_room(int from, std::size_t length) = 0;
 
  protected:
   ~ParcelStore() = default;
@@ -66,6 +67,7 @@ class SparseExchange {
   Range receiving_;  ///< Of the parcels that have been announced, those that are in flight.
   std::array<std::uint64_t, window> sent_lengths_{};
   std::uint64_t heard_length_ = 0;
+  std::optional<int> heard_from_;  ///< Until there is room for that parcel.
 };
 
 }  // namespace orrery::collective

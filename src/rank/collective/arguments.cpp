@@ -11,12 +11,6 @@ Refusal unless(bool holds, const char* detail) {
   return holds ? Refusal{} : Refusal{Cause::bad_argument, detail};
 }
 
-bool overlap(ByteView one, ByteView other) {
-  const auto start = [](ByteView bytes) { return reinterpret_cast<std::uintptr_t>(bytes.data()); };
-  return !one.empty() && !other.empty() &&
-         (start(one) - start(other) < other.size() || start(other) - start(one) < one.size());
-}
-
 bool are_in_order_and_apart(std::span<const Part> parts) {
   std::size_t end = 0;
   return std::ranges::all_of(parts, [&](Part part) {

@@ -83,6 +83,7 @@ void Collective::advance() {
     group_.abandon_collectives();
     return end({.cause = Cause::cancelled, .detail = dropped});
   }
+  room_made_ = 0;
   bool has_succeeded = false;
   if (failures_.is_watching() && !found_memory_for([&] { has_succeeded = run(); }))
     failures_.fail(out_of_memory.cause, no_rank, out_of_memory.detail);
@@ -114,17 +115,25 @@ bool Collective::run() {
   has_result_ = runner_.has_result();
   if (progress == Progress::failed) {
     failures_.handle(*runner_.messages().failure());
-  } else if (was_broken) {
+  } else if (was_broken && !may_outlast_death()) {
     failures_.notice_breakage();
   } else if (is_dropped()) {
     failures_.fail(Cause::cancelled, no_rank, dropped);
   } else {
-    go_on_waiting();
+    go_on_waiting(was_broken);
   }
   return false;
 }
 
-void Collective::go_on_waiting() {
+/// A message from or to the dead member ends by itself, but its publication can't come any more.
+bool Collective::may_outlast_death() {
+  const collective::InFlight& messages = runner_.messages();
+  const bool awaits_dead =
+      messages.awaits_segment() && memory_.segment()->awaits(group_.history().broken_by->value);
+  return !is_dropped() && !awaits_dead && group_.is_in_grace();
+}
+
+void Collective::go_on_waiting(bool is_in_grace) {
   const collective::InFlight& messages = runner_.messages();
   if (messages.awaits_segment()) {
     const Tag tag = slots_.tag_of(collective::Stream::agreement);
@@ -136,7 +145,8 @@ void Collective::go_on_waiting() {
   }
   slots_.await_detached();
   note_awaited(slots_.needs_agent() ? Awaited::agent : Awaited::peers);
-  failures_.ask_now_and_then(Rank{messages.awaited_peer()}, messages.awaits_a_send());
+  if (!is_in_grace)
+    failures_.ask_now_and_then(Rank{messages.awaited_peer()}, messages.awaits_a_send());
 }
 
 Progress Collective::take_steps() {
@@ -145,13 +155,24 @@ Progress Collective::take_steps() {
   return runner_.advance();
 }
 
-ByteSpan Collective::make_room(int from, std::size_t length) {
-  invocation_.incoming->push_back({Rank{from}, std::vector<std::byte>(length)});
+/// A vector fills its pages as it grows, and this thread may have messages to match meanwhile.
+std::optional<ByteSpan> Collective::make_room(int from, std::size_t length) {
+  constexpr std::size_t most_in_one_go = 2 * mebibyte;
+  room_.reserve(length);
+  const std::size_t more = std::min(length - room_.size(), most_in_one_go - room_made_);
+  room_.resize(room_.size() + more);
+  room_made_ += more;
+  if (room_.size() < length) {
+    pause();
+    return std::nullopt;
+  }
+  invocation_.incoming->push_back({Rank{from}, std::exchange(room_, {})});
   return invocation_.incoming->back().data;
 }
 
 void Collective::end(const Ending& ending) {
   if (is_sparse()) {
+    room_ = std::vector<std::byte>();
     if (ending.cause != Cause::none) invocation_.incoming->clear();
     std::ranges::stable_sort(*invocation_.incoming, {}, &ReceivedParcel::source);
   }

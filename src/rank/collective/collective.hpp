@@ -51,13 +51,14 @@ class Collective final : public CollectiveQueue::Entry, private collective::Parc
   bool has_news() override { return memory_.segment()->has_news(); }
   void ask_to_be_woken() override { memory_.segment()->ask_to_be_woken(); }
   void released() override;
-  ByteSpan make_room(int from, std::size_t length) override;
+  std::optional<ByteSpan> make_room(int from, std::size_t length) override;
 
   [[nodiscard]] bool is_sparse() const { return invocation_.incoming != nullptr; }
   void begin();
   /// True once it has succeeded.
   bool run();
-  void go_on_waiting();
+  bool may_outlast_death();
+  void go_on_waiting(bool is_in_grace);
   collective::Progress take_steps();
   void end(const Ending& ending);
 
@@ -65,6 +66,8 @@ class Collective final : public CollectiveQueue::Entry, private collective::Parc
   std::shared_ptr<GroupState> group_holder_;  ///< While it has a request.
   Invocation invocation_;                     ///< Its lists are not kept.
   std::vector<Parcel> outgoing_;
+  std::vector<std::byte> room_;  ///< For the next parcel, as far as it has been made.
+  std::size_t room_made_ = 0;    ///< In this `advance`.
   std::size_t planned_size_ = 0;
   Phase phase_ = Phase::started;
   bool has_result_ = false;  ///< If so, a failure only breaks the group for later collectives.

@@ -24,6 +24,8 @@ void FailureHandler::reset() {
   due_ = {};
   at_self_.reset();
   at_other_.reset();
+  at_third_.reset();
+  times_asked_ = 0;
   weighs_again_ = false;
 }
 
@@ -40,7 +42,7 @@ void FailureHandler::notice_breakage() {
 /// Only receives hear a farewell, and a send that the envelope cap holds back may never end. So a
 /// member that waits for a send asks its own agent too.
 void FailureHandler::ask_now_and_then(Rank partner, bool is_sending) {
-  for (const RequestState* question : {at_self_.get(), at_other_.get()}) {
+  for (const RequestState* question : {at_self_.get(), at_other_.get(), at_third_.get()}) {
     if (!has_found_closed(question)) continue;
     describe("the collectives had failed at rank {}", question->peer.value);
     return hear(question->completion.immediate, question->peer);
@@ -55,6 +57,23 @@ void FailureHandler::ask_now_and_then(Rank partner, bool is_sending) {
   };
   if (is_sending) ask(at_self_, group_.self());
   ask(at_other_, partner);
+  ++times_asked_;
+  if (const Rank third = third_to_ask(); third != no_rank && third != partner)
+    ask(at_third_, third);
+}
+
+/// A question needs a link, so in a large group only a successor asks around. Steps of the golden
+/// ratio soon leave any run of members, such as those of a rack that was restarted.
+Rank FailureHandler::third_to_ask() const {
+  constexpr std::uint32_t first_time = 3;
+  constexpr std::size_t most_machines = 64;
+  constexpr std::uint32_t golden_ratio = 0x9e37'79b9;
+  if (times_asked_ < first_time) return no_rank;
+  if (group_.topology().machine_count() > most_machines && !group_.session().is_successor())
+    return no_rank;
+  const std::uint64_t fraction = static_cast<std::uint32_t>(times_asked_ * golden_ratio);
+  const auto distance = static_cast<int>(1 + (fraction * (group_.topology().size() - 1) >> 32));
+  return {(group_.self().value + distance) % static_cast<int>(group_.topology().size())};
 }
 
 void FailureHandler::handle(const collective::Failure& failure) {

@@ -4,7 +4,8 @@
 // a later collective than the one that failed here. So a member that fails bids farewell to its
 // neighbours, by closing the collectives' context at their agents. A farewell can't reach a member
 // that is lost, or has yet to start. So the member closes its own context for good, and whoever has
-// waited a while for it asks its agent, again and again.
+// waited a while for it asks its agent, again and again. That member may have missed the farewells
+// too, so a long wait also asks the others in turn.
 //
 //     watching ─┬─> awaiting_farewell ───┬─> weighing ─> failed
 //               ├─> asking_about_leaver ─┤                 ^
@@ -58,6 +59,7 @@ class FailureHandler {
          .out = '\0';
   }
 
+  [[nodiscard]] Rank third_to_ask() const;
   void await_farewell();
   void lose_partner(const Error& error);
   void hear_about_leaver();
@@ -73,6 +75,8 @@ class FailureHandler {
   Instant due_{};  ///< When to ask again, or to do without an answer.
   Question at_self_;
   Question at_other_;
+  Question at_third_;
+  std::uint32_t times_asked_ = 0;
   Rank partner_;
   wire::Blame blame_;
   bool could_weigh_ = false;   ///< False if only a culprit out of this group's reach could tell.

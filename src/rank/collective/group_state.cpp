@@ -73,7 +73,8 @@ GroupState::GroupState(std::shared_ptr<Session> session, Members& members, Conte
 GroupState::~GroupState() {
   if (session_->inherited()) return;
   // Members that know nothing of the loss may be waiting in a collective that never began here.
-  if (history_.begun && broken()) {
+  // If the agent can answer those, the other groups of the context are spared.
+  if (history_.begun && broken() && !is_logged_as_broken()) {
     found_memory_for([&] { find_topology(); });
     close_collectives(*this);
   }
@@ -92,8 +93,7 @@ Group GroupState::world(const std::shared_ptr<Session>& session) {
   auto state = std::make_shared<GroupState>(session, session->world(), Context{0});
   // The others' collectives broke when this rank's predecessor was lost, or its machine's last
   // agent.
-  if (session->restarted() || !session->identity().address.agent.original())
-    state->history_.broken_by = state->self();
+  if (session->is_successor()) state->history_.broken_by = state->self();
   const std::lock_guard only_one(session->membership_mutex());
   state->enroll_in_own_context();
   return Handles::group(std::move(state));
@@ -434,6 +434,18 @@ Rank GroupState::lost_member() const {
   const PeerLog& peers = session_->peers();
   const Rank lost = peers.lost_member(members_.table, made_at_, members_.added_at);
   return lost != no_rank && peers.was_lost_while_away(members_.table.peer_of(lost)) ? self() : lost;
+}
+
+bool GroupState::is_in_grace() {
+  const Rank culprit = history_.broken_by.value_or(no_rank);
+  const Session::Lock held = session_->lock();
+  return !history_.heard && has(culprit) && session_->is_in_grace() &&
+         session_->peers().is_dead(members_.table.peer_of(culprit));
+}
+
+bool GroupState::is_logged_as_broken() {
+  const Session::Lock held = session_->lock();
+  return !has_grown() && session_->groups().culprit(history_.fingerprint, collective_context());
 }
 
 void GroupState::look_for_losses() {

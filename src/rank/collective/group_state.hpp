@@ -109,6 +109,9 @@ class GroupState {
   /// Breaks the group if the log says so. That may be ahead of the reports that have been read, so
   /// it is not for a collective whose last steps may have succeeded.
   void consult_log();
+  /// For a broken group: whether its running collective may still try to finish. It may, for a
+  /// moment, if the culprit has died, since that may have been after its part.
+  [[nodiscard]] bool is_in_grace();
   /// Whether the collectives are broken, by all that has been reported so far.
   bool broken() {
     if (!history_.broken_by && session_->disturbances() != disturbances_seen_) look_for_losses();
@@ -127,10 +130,15 @@ class GroupState {
   Intent intent_in(Context context, Operation operation, Rank peer) {
     Intent made = intent(operation, peer);
     made.urgent = context.value >= private_contexts;
-    if (made.urgent) made.fingerprint = &history_.fingerprint;
+    if (made.urgent) {
+      made.fingerprint = &history_.fingerprint;
+      made.group_made_at = made_at_;
+    }
     return made;
   }
   void look_for_losses();
+  /// Whether the agent is told anyway that a loss has broken the group with its present members.
+  bool is_logged_as_broken();
   void tell_agent_of_self(Epoch epoch, wire::Enrolment change, Context context);
   /// It does nothing more once done, until the group grows. Returns whether it did anything.
   bool find_topology();

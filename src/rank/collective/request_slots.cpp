@@ -24,6 +24,7 @@ void RequestSlots::send(Slot slot, const collective::Envelope& envelope, ByteVie
                                       .immediate = envelope.signature.value},
                                      data, may_go_on_alone);
   const RequestState& request = *Handles::state(requests_[slot]);
+  may_go_on_alone_[slot] = may_go_on_alone;
   is_with_agent_[slot] = !request.finished() && !request.has_left();
   if (may_go_on_alone && !request.finished() && request.has_left())
     group_.session().detach(*Handles::release(std::move(requests_[slot])), Owner::step);
@@ -32,6 +33,7 @@ void RequestSlots::send(Slot slot, const collective::Envelope& envelope, ByteVie
 void RequestSlots::receive(Slot slot, const collective::Envelope& envelope, ByteSpan buffer) {
   requests_[slot] = group_.receive_step(Rank{envelope.peer},
                                         {tag_of(envelope.stream), collective::kind_mask}, buffer);
+  may_go_on_alone_[slot] = false;
   is_with_agent_[slot] = buffer.size() > wire::direct_payload_limit && !is_beside(envelope.peer);
 }
 
@@ -48,7 +50,12 @@ bool RequestSlots::is_beside(int peer) const {
 
 std::optional<collective::Ending> RequestSlots::ending(Slot slot) {
   const RequestState* request = Handles::state(requests_[slot]);
-  return request != nullptr ? ending_of(*request) : collective::Ending{};
+  if (request == nullptr) return collective::Ending{};
+  std::optional<collective::Ending> ended = ending_of(*request);
+  // The news that its receiver has finished and exited can pass a message's acknowledgement.
+  if (ended && ended->cause == Cause::peer_died && may_go_on_alone_[slot])
+    ended->cause = Cause::none;
+  return ended;
 }
 
 bool RequestSlots::detach(Slot slot, collective::Signature expected) {

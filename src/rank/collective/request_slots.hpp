@@ -23,6 +23,7 @@ class RequestSlots final : public collective::Transport {
   void reserve(Slot count) override {
     requests_.resize(std::max<std::size_t>(count, requests_.size()));
     is_with_agent_.resize(requests_.size());
+    may_go_on_alone_.resize(requests_.size());
   }
   void send(Slot slot, const collective::Envelope& envelope, ByteView data) override;
   void receive(Slot slot, const collective::Envelope& envelope, ByteSpan buffer) override;
@@ -50,6 +51,7 @@ class RequestSlots final : public collective::Transport {
   collective::Kind kind_{};
   std::vector<Request> requests_;  ///< A send that has ended may have none.
   std::vector<bool> is_with_agent_;
+  std::vector<bool> may_go_on_alone_;
   bool has_met_detached_ = false;  ///< Whether the oldest was unfinished at the last look.
 };
 

@@ -1,7 +1,6 @@
 #include "rank/layout/access_list.hpp"
 
 #include "rank/collective/group_state.hpp"
-#include "rank/layout/packing.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -23,8 +22,7 @@ class AccessList final : public Task {
   }
 
   void name_buffers(absl::FunctionRef<void(ByteView)> visit) const override {
-    for (const auto& [place, bytes] : plan_.items)
-      visit(is_packed(bytes.data()) ? hull_of(bytes) : bytes);
+    for (const auto& [place, bytes] : plan_.items) visit(bytes);
   }
 
   void advance() override {

@@ -3,13 +3,6 @@
 #include <bit>
 
 namespace orrery::rank {
-namespace {
-
-std::uintptr_t end_of(ByteView memory) {
-  return reinterpret_cast<std::uintptr_t>(memory.data()) + memory.size();
-}
-
-}  // namespace
 
 void AllocationsInUse::add(ByteSpan memory) {
   const std::lock_guard held(lock_);
@@ -18,11 +11,10 @@ void AllocationsInUse::add(ByteSpan memory) {
   by_end_.emplace(end_of(memory), Entry{memory});
 }
 
-AllocationsInUse::Entry* AllocationsInUse::hold(std::uintptr_t address, User user) {
+AllocationsInUse::Entry* AllocationsInUse::hold(ByteView memory, User user) {
   const std::lock_guard held(lock_);
-  const auto found = by_end_.upper_bound(address);
-  if (found == by_end_.end() || found->first - address > found->second.memory.size())
-    return nullptr;
+  const auto found = by_end_.upper_bound(start_of(memory));
+  if (found == by_end_.end() || !overlap(found->second.memory, memory)) return nullptr;
   Entry& entry = found->second;
   ++(user == User::request ? entry.requests : entry.regions);
   return &entry;

@@ -13,6 +13,18 @@
 
 namespace orrery::rank {
 
+inline std::uintptr_t start_of(ByteView bytes) {
+  return reinterpret_cast<std::uintptr_t>(bytes.data());
+}
+inline std::uintptr_t end_of(ByteView bytes) {
+  return start_of(bytes) + bytes.size();
+}
+inline bool overlap(ByteView one, ByteView other) {
+  return !one.empty() && !other.empty() &&
+         (start_of(one) - start_of(other) < other.size() ||
+          start_of(other) - start_of(one) < one.size());
+}
+
 /// Any thread may call, also under a session's lock: nothing here takes long.
 class AllocationsInUse {
  public:
@@ -26,8 +38,8 @@ class AllocationsInUse {
   };
 
   void add(ByteSpan memory);
-  /// Null unless `address` lies in an allocation. Else `let_go` must follow.
-  Entry* hold(std::uintptr_t address, User user);
+  /// The lowest allocation that overlaps that memory, or null. Else `let_go` must follow.
+  Entry* hold(ByteView memory, User user);
   void let_go(Entry& entry, User user);
   /// Its owner has let go. If only regions use it, returns it held as if by a request.
   Entry* free(ByteSpan memory);

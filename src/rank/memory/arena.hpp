@@ -10,11 +10,6 @@
 
 namespace orrery::rank {
 
-inline bool starts_within(ByteView memory, ByteView buffer) {
-  const auto start = [](ByteView bytes) { return reinterpret_cast<std::uintptr_t>(bytes.data()); };
-  return !buffer.empty() && start(buffer) - start(memory) < memory.size();
-}
-
 /// The memory behind Allocation: one sparse file, which every agent of this process maps as well.
 /// Whatever is not handed out holds zeroes, and takes no memory if it spans a page.
 class Arena {
@@ -26,7 +21,6 @@ class Arena {
 
   [[nodiscard]] const Descriptor& file() const { return file_; }
   [[nodiscard]] ByteSpan bytes() const { return mapping_.bytes(); }
-  [[nodiscard]] bool contains(ByteView buffer) const { return starts_within(bytes(), buffer); }
 
   /// Aligned to a page if it is that long, and else to a cache line. Empty if there is no room.
   ByteSpan take(std::size_t length);

@@ -18,8 +18,10 @@ struct Intent {
   bool may_go_on_alone = false;
   /// A step whose pages have just been touched, so that a socket may take it without a copy.
   bool is_resident = false;
-  /// For a step of a collective, its group's. It is refused if a loss has broken that.
+  /// For a step of a collective, its group's. It is refused if a loss has broken that,
+  /// unless its peer has been sound since `group_made_at`, which is a stamp of the `PeerLog`.
   const wire::Fingerprint* fingerprint = nullptr;
+  std::uint64_t group_made_at = 0;
 };
 
 }  // namespace orrery::rank

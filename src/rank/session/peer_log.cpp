@@ -84,6 +84,7 @@ void PeerLog::record(PeerEvent event, bool black_hole, bool own_absence) {
   peer.standing = lost ? Standing::lost : Standing::returned;
   peer.serial = event.serial;
   peer.black_hole = black_hole;
+  peer.is_dead = lost && event.cause == Cause::peer_died;
   untaken_.emplace_hint(untaken_.end(), now_, event);
 }
 
@@ -127,6 +128,17 @@ bool PeerLog::points_to_witness(std::size_t ranks, wire::PeerId culprit,
   const auto outsiders = std::ranges::count_if(
       known_, [](const auto& peer) { return peer.second.digest.has_value(); });
   return std::cmp_less_equal(2 * lost_with_it, ranks + outsiders);
+}
+
+bool PeerLog::is_dead(wire::PeerId peer) const {
+  const auto found = peers_.find(peer.packed());
+  return found != peers_.end() && found->second.is_dead;
+}
+
+bool PeerLog::is_sound_since(wire::PeerId peer, Stamp since) const {
+  const auto found = peers_.find(peer.packed());
+  return found == peers_.end() ||
+         (found->second.standing == Standing::good && found->second.lost_at <= since);
 }
 
 Rank PeerLog::lost_member(const RankTable& members, Stamp since,

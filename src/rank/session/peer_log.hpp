@@ -51,6 +51,10 @@ class PeerLog {
   /// Whether the peer's latest loss came of this endpoint's own absence.
   [[nodiscard]] bool was_lost_while_away(wire::PeerId peer) const;
 
+  /// Whether the latest news of the peer is that its process has ended.
+  [[nodiscard]] bool is_dead(wire::PeerId peer) const;
+  /// Whether it is in good standing, and has been ever since then.
+  [[nodiscard]] bool is_sound_since(wire::PeerId peer, Stamp since) const;
   [[nodiscard]] Stamp now() const { return now_; }
   /// Of the members lost after `since`, or whose return has not been acknowledged, the first lost.
   /// One that was added later counts from its own stamp in `added_at`.
@@ -85,6 +89,7 @@ class PeerLog {
     Standing standing = Standing::good;
     bool black_hole = false;
     bool lost_while_away = false;
+    bool is_dead = false;
     std::uint32_t serial = 0;  ///< Of the latest event.
     Stamp lost_at = 0;
     Stamp outage = 0;  ///< Of its latest loss.

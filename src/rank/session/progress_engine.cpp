@@ -106,7 +106,7 @@ void ProgressEngine::advance_due_tasks(Lock& held) {
   if (!tasks_.has_due() || tasks_.is_advancing()) return;
   for (std::size_t count = 0; count < task_batch; ++count) {
     Task* task = tasks_.take_due();
-    if (task == nullptr) return;
+    if (task == nullptr) break;
     // The task has waited, so its next sends begin a new burst.
     end_burst();
     advance(held, *task);

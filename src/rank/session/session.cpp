@@ -151,6 +151,7 @@ const Attachment* Session::adopt(Attachment attachment) {
   }
   has_events_ = false;
   groups_.note_new_agent();
+  end_of_grace_ = {};
   epoch_ = Epoch{epoch().value + 1};
   channel_->has_tasks.store(!tasks_.empty());
   note_disturbance();

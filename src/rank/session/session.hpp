@@ -53,6 +53,9 @@ class Session final : ReportSink, TaskSink {
   /// The sends to one lost peer end within moments of each other, and should fail only one flush.
   static constexpr Duration patience_after_loss = 200ms;
   static constexpr Duration patience_after_sighting = 500ms;
+  /// A member that has died may have finished a collective first. The others have so long to finish
+  /// it among themselves, if they need nothing more from that one.
+  static constexpr Duration grace_after_death = 400ms;
 
   // Its life (session.cpp).
 
@@ -84,6 +87,8 @@ class Session final : ReportSink, TaskSink {
   [[nodiscard]] Epoch names_date_from() const { return names_date_from_.load(); }
   [[nodiscard]] wire::AttachReply identity();
   [[nodiscard]] bool restarted() const { return restarted_; }
+  /// Whether it, or its agent, has had a predecessor.
+  [[nodiscard]] bool is_successor() { return restarted_ || !identity().address.agent.original(); }
   [[nodiscard]] const wire::JobTable& job() const { return job_; }
   [[nodiscard]] const ipc::MemoryMap& memory_map() const { return memory_map_; }
   [[nodiscard]] Members& world() { return *world_; }
@@ -198,6 +203,8 @@ class Session final : ReportSink, TaskSink {
   GroupLog& groups() { return groups_; }
   /// Under the lock. The peer is not of this job, and a blame would call it by that digest.
   void note_digest(wire::PeerId peer, wire::Digest digest) { peers_.note_digest(peer, digest); }
+  /// Under the lock.
+  [[nodiscard]] bool is_in_grace() const { return Clock::now() < end_of_grace_; }
   /// Changes whenever `peers`, `closed_contexts` or the epoch does.
   [[nodiscard]] std::uint64_t disturbances() const { return disturbances_.load(); }
   /// Held, and before the lock, while any group's members change.
@@ -276,8 +283,10 @@ class Session final : ReportSink, TaskSink {
   }
   /// Another thread may just have acknowledged a successor, for whom the step is not meant.
   bool is_of_broken_group(const Intent& intent, Context context) {
-    return intent.fingerprint != nullptr && groups_.culprit(*intent.fingerprint, context);
+    return intent.fingerprint != nullptr && groups_.culprit(*intent.fingerprint, context) &&
+           !may_outlast_death(intent);
   }
+  [[nodiscard]] bool may_outlast_death(const Intent& step) const;
   Refusal admit_unusual(const Intent& intent);
   void make_spare_requests();
   Refusal admit_buffered(const Intent& intent) {
@@ -292,9 +301,6 @@ class Session final : ReportSink, TaskSink {
   }
   RequestState& create_refused(const Intent& intent, Refusal refusal);
   RequestState& begin(const Intent& intent);
-  /// Keeps the layout and the array behind a packed address until the request has finished.
-  void hold_packed(wire::RequestId request, wire::Extent buffer);
-
   /// The request takes over `copy`.
   template <Plain Command>
   RequestState& admit_and_submit(const Intent& intent, Command& command, ByteSpan copy);
@@ -382,6 +388,7 @@ class Session final : ReportSink, TaskSink {
   PeerLog peers_;
   wire::ClosedContexts closed_;
   GroupLog groups_;
+  Instant end_of_grace_;
   std::uint64_t disturbances_told_ = 0;  ///< The watchdog's own, like the next.
   std::uint64_t copies_seen_ = 0;
   /// For each operation, what all posts share that find no memory even for their refusal.

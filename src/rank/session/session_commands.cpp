@@ -52,11 +52,6 @@ void Session::make_spare_requests() {
   });
 }
 
-void Session::hold_packed(wire::RequestId request, wire::Extent buffer) {
-  packed_.begin(request, buffer);
-  if (const auto binding = find_binding(buffer)) holds_.begin(request, binding->hull());
-}
-
 RequestState& Session::refuse(const Intent& intent, Refusal refusal) {
   const Lock held(lock_);
   return create_refused(intent, refusal);

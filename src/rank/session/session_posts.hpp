@@ -58,7 +58,7 @@ inline RequestState& Session::submit(const Intent& intent, Command& command, Byt
   if constexpr (requires { command.buffer; }) {
     if (!copy.empty()) command.buffer = extent_of(copy);
     if (wire::is_packed(command.buffer.address)) [[unlikely]] {
-      hold_packed(request.id, command.buffer);
+      packed_.begin(request.id, command.buffer);
     }
     holds_.begin(request.id, command.buffer);
     courier_buffers_.begin(request.id, command.buffer);

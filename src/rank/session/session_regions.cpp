@@ -10,10 +10,8 @@ Result<Key> Session::expose(ByteSpan memory, Access access) {
   Result<Key> key = request.cause == Cause::none ? Result<Key>(Key{request.completion.immediate})
                                                  : tl::unexpected(request.error());
   if (key) {
-    // The region exists now, memory or not. An allocation whose hold is not recorded is never
-    // handed out again.
     const Lock held(lock_);
-    found_memory_for([&] { holds_.begin(*key, extent_of(memory)); });
+    holds_.begin(*key, extent_of(memory));
   }
   detach(request);
   return key;

@@ -34,6 +34,8 @@ bool Session::try_to_tend() {
     commands_.flush();
   }
   reports_.list_messages();
+  // The agent would refuse the last messages of the collectives that may still finish.
+  if (is_in_grace() && !tasks_.empty()) return copy == 0;
   const bool told = tell_of_broken_groups();
   if (told) disturbances_told_ = disturbances();
   return told && copy == 0;
@@ -101,6 +103,12 @@ void Session::take_peer_report(const wire::PeerReport& report) {
                 report.black_hole != 0, report.own_absence != 0);
   // A return implies a loss, even if none was reported.
   groups_.note_loss(report.peer, peers_.was_lost_while_away(report.peer));
+  // Only a first death begins the grace, so that a run of them delays no error for longer.
+  if (!peers_.is_dead(report.peer)) {
+    end_of_grace_ = std::min(end_of_grace_, Clock::now());
+  } else if (!tasks_.empty() && Clock::now() >= end_of_grace_ + grace_after_death) {
+    end_of_grace_ = Clock::now() + grace_after_death;
+  }
   has_events_ = true;
   note_disturbance();
 }

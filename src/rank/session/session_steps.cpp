@@ -3,6 +3,11 @@
 
 namespace orrery::rank {
 
+bool Session::may_outlast_death(const Intent& step) const {
+  return is_in_grace() && step.peer != any_source &&
+         peers_.is_sound_since(step.members->table.peer_of(step.peer), step.group_made_at);
+}
+
 bool Session::shares_pool_with(const Intent& intent) {
   const Lock held(lock_);
   return reports_.pairs() != nullptr && is_current(*intent.members) &&

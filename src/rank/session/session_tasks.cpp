@@ -4,10 +4,9 @@
 namespace orrery::rank {
 
 RequestState& Session::start(Task& task, const Intent& intent) {
-  const bool holds_buffers = found_memory_for(
-      [&] { task.name_buffers([&](ByteView buffer) { task.holds_.add(arena_, buffer); }); });
+  task.name_buffers([&](ByteView buffer) { task.holds_.add(arena_, extent_of(buffer)); });
   Lock held(lock_);
-  if (const Refusal refusal = holds_buffers ? admit(intent) : out_of_memory) {
+  if (const Refusal refusal = admit(intent)) {
     task.holds_.clear(arena_);
     RequestState& refused = create_refused(intent, refusal);
     held.unlock();

@@ -66,6 +66,8 @@ class Task {
   void finish(const Ending& ending) { ending_ = ending; }
   /// For an `advance` that waits for shared memory to change.
   void ask_to_be_polled() { wants_polling_ = true; }
+  /// For an `advance` that has more to do, once its thread has seen to other business.
+  void pause() { has_paused_ = true; }
   /// For an `advance` that waits only for another task. It is then woken by nothing but that one's
   /// `make_way` or a cancel, so any number may wait at no cost.
   void wait_for_turn() { waits_for_turn_ = true; }
@@ -84,6 +86,7 @@ class Task {
   std::optional<Ending> ending_;
   bool wants_polling_ = false;
   bool waits_for_turn_ = false;
+  bool has_paused_ = false;
   Awaited awaited_ = Awaited::unknown;
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<bool> is_dropped_ = false;
@@ -91,7 +94,7 @@ class Task {
   // These change under the session's lock.
   State state_ = State::finished;
   wire::RequestId request_;
-  TaskHolds holds_;
+  HeldAllocations holds_;
   Task* previous_ = nullptr;  ///< Among the due tasks, or among the idle and polled ones.
   Task* next_ = nullptr;
   Task* next_polled_ = nullptr;

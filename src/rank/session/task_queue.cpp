@@ -33,6 +33,7 @@ bool TaskQueue::is_advancing() const {
 
 void TaskQueue::open(Task& task, wire::RequestId request) {
   task.ending_.reset();
+  task.has_paused_ = false;
   task.is_cancelled_.store(false, std::memory_order_relaxed);
   task.is_dropped_.store(false, std::memory_order_relaxed);
   task.state_ = Task::State::running;
@@ -104,7 +105,7 @@ void TaskQueue::stop_polling(Task& task) {
 
 Task* TaskQueue::take_due() {
   Task* task = due_.first;
-  if (task == nullptr) return nullptr;
+  if (task == nullptr || std::exchange(task->has_paused_, false)) return nullptr;
   due_.remove(*task);
   has_due_.store(due_.first != nullptr, std::memory_order_relaxed);
   task->state_ = Task::State::running;
@@ -122,7 +123,7 @@ std::optional<TaskQueue::Finished> TaskQueue::put_down(Task& task) {
   const bool waits_for_turn = std::exchange(task.waits_for_turn_, false);
   awaited_.store(std::exchange(task.awaited_, {}), std::memory_order_relaxed);
   if (!task.ending_) {
-    const bool is_due = task.state_ == Task::State::running_and_due;
+    const bool is_due = task.has_paused_ || task.state_ == Task::State::running_and_due;
     task.state_ = waits_for_turn ? Task::State::queued : Task::State::idle;
     if (!waits_for_turn) idle_.push_back(task);
     if (is_due) {

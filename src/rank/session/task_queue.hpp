@@ -50,7 +50,8 @@ class TaskQueue {
   /// For a thread that is about to sleep. False if it must look again instead.
   [[nodiscard]] bool try_to_arm();
 
-  /// The task that has been due for longest, which is running from now on, or null.
+  /// The task that has been due for longest, which is running from now on, or null. It is null once
+  /// for a task that has paused, too.
   Task* take_due();
   /// For a running task, without the lock.
   void advance(Task& task) const;

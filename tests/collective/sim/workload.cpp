@@ -185,7 +185,7 @@ void Arguments::prepare_blocks() {
   }
 }
 
-ByteSpan Arguments::make_room(int from, std::size_t length) {
+std::optional<ByteSpan> Arguments::make_room(int from, std::size_t length) {
   return received_.emplace_back(from, length).second;
 }
 

@@ -58,7 +58,7 @@ class Arguments final : public ParcelStore {
  public:
   Arguments(const Order& order, int self);
 
-  ByteSpan make_room(int from, std::size_t length) override;
+  std::optional<ByteSpan> make_room(int from, std::size_t length) override;
   /// What is wrong with the result, or null.
   const char* judge(Answers& answers);
 

@@ -355,6 +355,21 @@ TEST_F(Fault, RestartedRankJoinsNewGroupsOnly) {
   EXPECT_EQ(restarts, 1);
 }
 
+/// Rank 0 is slow to add up the result that rank 1 waits for. The others have exited by then.
+TEST_F(Fault, AnExitAfterACollectiveSparesThatOne) {
+  const auto add = [](const void* lower, const void* upper, void* result, std::size_t,
+                      void* delay) {
+    std::this_thread::sleep_for(*static_cast<std::chrono::milliseconds*>(delay));
+    *static_cast<int*>(result) = *static_cast<const int*>(lower) + *static_cast<const int*>(upper);
+  };
+  must(group.barrier());
+  std::chrono::milliseconds delay = self == Rank{0} ? 40ms : 0ms;
+  int sum = 1;
+  must(group.start_allreduce(one(sum), one(sum), {add, sizeof(int), true, &delay}).wait());
+  EXPECT_EQ(sum, group.size());
+  std::_Exit(0);
+}
+
 TEST_F(Fault, KilledAgentIsSucceeded) {
   lose_agent_by(SIGKILL);
 }

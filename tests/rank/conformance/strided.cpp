@@ -213,6 +213,23 @@ TEST_F(Strided, ReadsAndWritesHaveALayoutAtEitherEnd) {
   }
 }
 
+/// Such a write goes in pieces.
+TEST_F(Strided, LongListedWriteLandsWholeOrNotAtAll) {
+  if (!can_pin()) GTEST_SKIP();
+  Buffer memory(5 * mebibyte);
+  const Region region = must(job().expose(std::span{memory}, Access::read_write));
+  const Buffer data = filled(memory.size(), 3);
+  const auto write_at = [&](std::uint64_t offset) {
+    const WriteItem item{{self, region.key(), offset}, std::span{data}};
+    return write_many(group, one(item)).wait();
+  };
+  EXPECT_EQ(cause_of(write_at(1)), Cause::out_of_bounds);
+  EXPECT_EQ(cause_of(write_at(UINT64_MAX - 4 * mebibyte)), Cause::out_of_bounds);
+  EXPECT_TRUE(is_zero(memory));
+  EXPECT_EQ(must(write_at(0)).length, data.size());
+  EXPECT_TRUE(is_filled(memory, 3));
+}
+
 TEST_F(Strided, OneRequestMakesManyAccessesToManyPeers) {
   if (!can_pin()) GTEST_SKIP();
   constexpr std::size_t count = 5000;

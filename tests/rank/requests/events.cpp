@@ -17,6 +17,8 @@ namespace {
 
 using Family = Kind::Family;
 using testing::AnyOf;
+using testing::Contains;
+using testing::Not;
 
 constexpr std::size_t short_buffer = kibibyte;
 constexpr std::uint64_t sent = 1;
@@ -194,6 +196,40 @@ TEST_F(EveryRequest, KeepsItsFreedAllocationFromTheNextOwner) {
   expect_all_to_succeed();
   for (const Allocation& allocation : next)
     EXPECT_TRUE(is_filled(allocation.bytes(), stored_later));
+}
+
+using EveryRequestOverSeveralAllocations = Conformance;
+
+/// The first block lies in ordinary memory, and the fourth allocation has none.
+TEST_F(EveryRequestOverSeveralAllocations, KeepsJustThoseWithABlock) {
+  constexpr std::size_t length = 4 * kibibyte;
+  const auto address_of = [](const std::byte* start) {
+    return reinterpret_cast<std::uintptr_t>(start);
+  };
+  const std::span ordinary = fresh_pages(length, PROT_READ | PROT_WRITE);
+  std::vector<Block> blocks{{address_of(ordinary.data()), length}};
+  std::vector<Allocation> memory(5);
+  for (Allocation& allocation : memory) {
+    allocation = must(Allocation::create(length));
+    if (&allocation != &memory[3])
+      blocks.push_back({address_of(allocation.bytes().data()), length});
+  }
+  const std::byte* const first = memory[0].bytes().data();
+  const std::byte* const unused = memory[3].bytes().data();
+  const Layout layout = must(Layout::listed(blocks));
+  Request receive = receive_strided(group, self, Tag{1}, {nullptr, layout.extent()}, layout);
+  memory.clear();
+  const auto take_all = [&] {
+    std::vector<std::uintptr_t> starts(5);
+    for (std::uintptr_t& start : starts)
+      start = address_of(memory.emplace_back(must(Allocation::create(length))).bytes().data());
+    return starts;
+  };
+  const std::vector meanwhile = take_all();
+  for (const Block& block : blocks) EXPECT_THAT(meanwhile, Not(Contains(block.offset)));
+  EXPECT_THAT(meanwhile, Contains(address_of(unused)));
+  receive = {};
+  EXPECT_THAT(take_all(), Contains(address_of(first)));
 }
 
 TEST_F(EveryRequest, OutlivesItsOtherHandles) {
