@@ -1,11 +1,15 @@
-# Collective behind a broadcast waits for a tick
+# A collective behind a broadcast waited for a tick
 
 **How it showed.** A collective that follows a short broadcast sleeps until the progress thread's next tick for tasks, if the root or a relay gets there before its children have entered the broadcast. All members wait in the library meanwhile. A loop of start_broadcast, start_allreduce and wait_all takes 80 ms a step, and not 1.6. The delays add up: ten queued pairs of a barrier and a broadcast take up to 500 ms, more than a whole step of 400 ms.
 
 **Found by.** The independent test of collectives and layouts, by a model.
 
-**Likely cause.** A lost wake-up. The next schedule begins with Action::settle, which waits for the receives that the broadcast has detached (RequestSlots::detach, src/rank/collective/request_slots.cpp). Their parent is still the broadcast's request, which has finished, so TaskQueue::wake_parent_of (src/rank/session/task_queue.cpp) wakes nobody. Blocking calls seem to escape only because the next one gets the same request number.
+**Cause.** It waited for a receive that the broadcast had detached, and whose end woke only the broadcast's finished task.
 
-**Fix.** None has been tried. The finder's idea: In RequestSlots::oldest_detached, make the running task the parent of a receive that has not ended. A root that is `most_detached` broadcasts ahead waits in the same step.
+**Why the checks missed it.** Blocking calls get the same request number in turn, and so were woken by accident.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** A collective that has to wait adopts the oldest such receive, with `Session::wake_task_after`.
+
+**Cost.** One lock before such a wait.
+
+**Test.** The case of this name. Its 100 steps took 0.15 s, against 8 s.

@@ -1,11 +1,16 @@
-# Collective overwrites the next allocation
+# A collective overwrote the next owner of its allocation
 
 **How it showed.** A collective does not keep its Allocation from being handed out again. One that is freed while the request is unfinished goes to the next `Allocation::create` at once. A broadcast then overwrites the new owner's data, or at its root sends the new owner's bytes to the other members. All requests succeed.
 
 **Found by.** The independent test of transfers between machines, by a model.
 
-**Likely cause.** Only Session::submit takes a hold (AllocationHolds::begin), so only a step that is posted has one. The request of a task, from Session::start (src/rank/session/session_tasks.cpp), holds nothing. Here the broadcast waits behind a barrier.
+**Cause.** Only a posted command held its allocation. A collective is a task, which has nothing posted while it waits for its turn, and copies by itself too.
 
-**Fix.** None has been tried. The finder's idea: Let a task name its buffers, and hold them from Session::start until it finishes. Lists of accesses have the same mistake.
+**Why the checks missed it.** Allocations were freed early only under sends, receives and regions. No test tried each rule on each kind of request.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** `Task::name_buffers` is pure, so no task compiles without naming its buffers. `Session::start` holds their allocations until the task's request finishes.
+An assertion that each step's buffer is held already was considered, and left out: a program's stray pointer could trip it.
+
+**Cost.** A comparison for each buffer, and two short locks for one in an allocation. Not measured.
+
+**Test.** The case of this name, and `EveryRequest.KeepsItsFreedAllocationFromTheNextOwner`.

@@ -1,11 +1,15 @@
-# Dropping an idle group breaks its context
+# Dropping an idle group broke its context
 
 **How it showed.** A group of three and a group of two share a context. The third rank dies while the larger group is idle, and the pair's collectives go on working. When the survivors then drop their handles of the larger group, the pair is broken for good, with "another group of this context has failed", though it has lost nobody and no collective has failed anywhere.
 
 **Found by.** The independent test of collectives and layouts, by a model.
 
-**Likely cause.** src/rank/collective/group_state.cpp, ~GroupState calls close_collectives if `history_.begun && broken()`, which closes the whole context, here and at the neighbours.
+**Cause.** The drop of a broken group closed the whole context, so that no member would wait for it.
 
-**Fix.** None has been tried. The finder's idea: Let a drop break only that fingerprint, as BreakGroupsCommand does for an idle group. A member that waits asks with its fingerprint anyway (GroupState::try_context). Otherwise the page has to say that dropping a broken group counts as a failure in it.
+**Why the checks missed it.** The tests that dropped such a group had no second one in its context.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** If the log of groups has the loss, the agent answers those who ask, as it does for a group that is kept. Only otherwise does the drop close the context.
+
+**Cost.** A member that knows nothing of the loss hears of it by asking, within 250 ms, and not by a farewell.
+
+**Test.** The case of this name.

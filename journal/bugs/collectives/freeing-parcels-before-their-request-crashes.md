@@ -1,11 +1,15 @@
-# Freeing parcels before their request crashes
+# Freeing the parcels before their request crashed
 
 **How it showed.** A C program that gives up on a sparse exchange, and frees its orrery_parcels before its request, crashes in orrery_request_free.
 
 **Found by.** The independent test of collectives and layouts, by a model.
 
-**Likely cause.** src/rank/c/collectives.cpp, orrery_start_sparse_exchange passes a reference to the handle's vector. Collective::end clears and sorts that after orrery_parcels_free has deleted it, and Collective::make_room would store into it.
+**Cause.** The collective kept a pointer to the vector inside the C handle.
 
-**Fix.** None has been tried. The finder's idea: Let the collective share ownership of the vector, as a request does of its layout. Or state the exception in orrery.h.
+**Why the checks missed it.** The C test freed its handles in one order.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** The handle and the collective share the vector. In C++ it is a buffer of the caller, as before.
+
+**Cost.** One more allocation in `orrery_parcels_create`.
+
+**Test.** The case of this name.

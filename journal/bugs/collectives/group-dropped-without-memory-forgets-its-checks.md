@@ -1,11 +1,15 @@
-# Group dropped without memory forgets its checks
+# A group that was dropped without memory forgot a broadcast's checks
 
 **How it showed.** What is left of remade-group-forgets-a-broadcasts-checks: if an allocation fails in the group's drop, a later allreduce succeeds with the values of a member that is one collective behind.
 
 **Found by.** The independent test of suspected and documented bugs, by a model.
 
-**Likely cause.** The drop needs a node of a list to keep the queue with the checks, as the journal's page of that case says.
+**Cause.** [Keeping the checks](remade-group-forgets-a-broadcasts-checks.md) needed a node of a list, and the drop went on without one.
 
-**Fix.** None has been tried. The finder's idea: Allocate the node with the queue, or break the context if there is none.
+**Why the checks missed it.** The test that starves calls of memory starved no destructor.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** A group gets that node together with its queue, in a call that can fail. A queue with a gap, from a collective that never began, is now kept in the same way.
+
+**Cost.** One node for each group that has had a collective.
+
+**Test.** The case of this name.

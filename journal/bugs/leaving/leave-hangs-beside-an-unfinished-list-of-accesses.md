@@ -1,11 +1,15 @@
-# Leave hangs beside an unfinished list of accesses
+# A leave hung beside an unfinished list of accesses
 
 **How it showed.** A rank that leaves while lists of small reads are unfinished hangs in `leave` for good. The peers have been told that it has left, so nobody reports anything, and the job never ends.
 
 **Found by.** The independent test of transfers between machines, by a model.
 
-**Likely cause.** The leave fails a list's accesses, so AccessList::advance (src/rank/layout/access_list.cpp) cancels its others. Session::cancel calls await_backlog, which asks for an echo if the report ring has overflowed. But say_farewell has closed the CommandWriter, so that command is dropped, and Session::await_echo (src/rank/session/session.cpp) waits for the phase `closed`. Only `leave` sets that, and it is on this very thread, or first joins the progress thread.
+**Cause.** The leave failed a list's accesses, so the list cancelled its others. Behind a full report ring, a cancel waits for an echo from the agent, which takes no command after a farewell. The wait would have ended with the leave, which was waiting for that very thread.
 
-**Fix.** None has been tried. The finder's idea: Let await_echo return in the phase `leaving` too, or skip await_backlog for the cancels of a task. RequestSlots::cancel and SegmentProbes make the same call from within a collective's task.
+**Why the checks missed it.** No test left with a list unfinished and the report ring full.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** `Session::await_echo` returns as soon as the endpoint is no longer attached. That covers every caller, among them the cancels and looks of collectives.
+
+**Cost.** None.
+
+**Test.** The case of this name. `EveryRequest.EndsWithALeave` leaves beside every kind of request.
