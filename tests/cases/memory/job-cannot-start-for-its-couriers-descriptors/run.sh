@@ -12,6 +12,6 @@ limited doctor "${shape[@]}" > "$work/doctor"; doctor=$?
 grep 'open files' "$work/doctor"
 limited run "${shape[@]}" -- "$work/ranks" "$work/enough" < /dev/null > "$work/job" 2>&1; job=$?
 grep -v '^ready\|^finished' "$work/job" | sort | uniq -c | sort -rn | head -3
-((doctor < 124 && job < 124)) || cannot "a crash or a hang: the doctor exited with $doctor, and the job with $job"
+ended_by_itself $doctor $job
 (((doctor == 0) == (job == 0))) || broken "the doctor exited with $doctor, and the job with $job"
 held "the doctor exited with $doctor, and the job with $job"

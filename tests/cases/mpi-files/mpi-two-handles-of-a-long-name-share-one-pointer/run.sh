@@ -11,10 +11,8 @@ wrong=
 # Which lengths go wrong depends on the digits of a process id. Open MPI refuses longer names.
 for length in {236..242}; do
   name=$(printf "%0$((length - ${CONTROL:-0} * 20))d" 0)
-  OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --mpi-transport "$TRANSPORT" --ranks-per-machine 2 -- ./twice "$name" "$name" > job 2>&1 < /dev/null
-  status=$?
-  ((status < 124)) || cannot "the job crashed or hung, with $status"
-  ((status == 0)) || continue
+  OMPI_MCA_mpi_yield_when_idle=1 timeout -k 2 60 "$orrery" run --mpi-transport "$TRANSPORT" --ranks-per-machine 2 -- ./twice "$name" "$name" > job 2>&1 < /dev/null ||
+    { ended_by_itself $?; continue; }
   [ "$(< "$name")" = AaBb ] || wrong+=" $length"
 done
 [ -z "$wrong" ] || broken "every call succeeded, and the files are wrong whose names have these lengths:$wrong"

@@ -18,5 +18,5 @@ on 0 timeout 15 "$orrery" run --machines 2 --ranks-per-machine $ranks -- \
 status=$?
 ((status != 124)) || broken "the job still hung 15 s after rank 1 had exited"
 ((status != 0)) || broken "the job ended with 0, though its ranks never got through MPI_Init"
-((status < 128)) || cannot "the job crashed with $status"
+ended_by_itself $status
 held "the job ended with $status"

@@ -6,7 +6,7 @@
 [ -x "$build/examples/hello" ] || cannot "the examples are not built"
 limited() { (ulimit -v ${megabytes}000 && exec timeout -k 1 25 "$orrery" "$1" --machines 2 --ranks-per-machine 4 "${@:2}") < /dev/null > "$work/$1" 2>&1; }
 for megabytes in 64 76; do
-  limited doctor || continue
+  limited doctor || { ended_by_itself $?; continue; }
   limited run -- env "$build/examples/hello" || broken "under $megabytes MB the doctor passed the job, and then: $(tail -n 1 "$work/run")"
 done
 held "each job that the doctor passed ran"

@@ -12,5 +12,6 @@ limited doctor "${shape[@]}" > "$work/doctor"; doctor=$?
 grep 'open files' "$work/doctor"
 limited run "${shape[@]}" -- "$work/ranks" "$work/enough" > "$work/job" 2>&1; job=$?
 grep -v '^ready' "$work/job" | sort | uniq -c | sort -rn | head -3
+ended_by_itself $doctor $job
 (((doctor == 0) == (job == 0))) || broken "the doctor exited with $doctor, and the job with $job"
 held "the doctor exited with $doctor, and the job with $job"

@@ -15,5 +15,6 @@ chmod +x "$work/agent"
 "$orrery" doctor > "$work/doctor"; doctor=$?
 grep BROKEN "$work/doctor"
 "$orrery" run -- "$build/examples/hello"; job=$?
+ended_by_itself $doctor $job
 (((doctor == 0) == (job == 0))) || broken "the doctor exited with $doctor, and the job with $job"
 held "the doctor exited with $doctor, and the job with $job"
