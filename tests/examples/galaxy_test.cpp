@@ -53,8 +53,10 @@ TEST(Galaxy, GivesTheSameAnswerAfterLosingAMachineAnAgentAndARank) {
   std::filesystem::remove(scratch / "picture");
   const Command reader(shell("exec cat " + scratch / "pipe" + " > /dev/null"));
 
-  ASSERT_EQ(calm.wait(), 0);
   ASSERT_EQ(job.wait(), 0);
+  // One process does the work of three there, so on a busy host it can be far behind.
+  for (std::size_t marks = 1; marks <= 4; ++marks) calm.await(R"((step \d+))", marks);
+  ASSERT_EQ(calm.wait(), 0);
   const Words digests = find_all(job.output(), R"((\d+ stars end with the digest \w+))");
   EXPECT_THAT(digests, testing::AllOf(testing::Not(testing::IsEmpty()),
                                       testing::Each(answer_in(calm.output()))));
