@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "mpi/coll/address_filter.hpp"
+#include "mpi/coll/tcp_greeting.hpp"
 #include "mpi/modex.hpp"
 #include "mpi/open_mpi.hpp"
 
@@ -21,14 +22,20 @@ int socket_option(int socket, int name) {
   return ::getsockopt(socket, SOL_SOCKET, name, &value, &length) == 0 ? value : 0;
 }
 
+struct Listener {
+  int socket;
+  const void* handler;
+};
+
 /// Those in Open MPI's event loop, and so none of the program's own.
-std::vector<int> find_listeners() {
-  std::vector<int> listeners;
+std::vector<Listener> find_listeners() {
+  std::vector<Listener> listeners;
   const auto examine = [](const event_base* /*loop*/, const event* watched, void* found) {
     const int socket = event_get_fd(watched);
     if ((event_get_events(watched) & EV_READ) != 0 && socket_option(socket, SO_ACCEPTCONN) != 0 &&
         socket_option(socket, SO_PROTOCOL) == IPPROTO_TCP) {
-      static_cast<std::vector<int>*>(found)->push_back(socket);
+      static_cast<std::vector<Listener>*>(found)->push_back(
+          {socket, reinterpret_cast<const void*>(event_get_callback(watched))});
     }
     return 0;
   };
@@ -53,7 +60,9 @@ std::set<HostAddress> addresses_of_job() {
 
 /// No rank knows these ports yet, so whoever has connected is a stranger.
 void shut_ports() {
-  for (const int listener : find_listeners()) {
+  const std::vector<Listener> listeners = find_listeners();
+  if (!listeners.empty()) prove_greetings(listeners[0].handler);
+  for (const auto& [listener, handler] : listeners) {
     admit_only(listener, {});
     for (int stranger = 0; (stranger = ::accept(listener, nullptr, nullptr)) >= 0;)
       ::close(stranger);
@@ -65,15 +74,16 @@ void shut_ports() {
 
 /// The ranks connect only after they have met once more.
 void open_ports_to_job() {
-  const std::vector<int> listeners = find_listeners();
+  const std::vector<Listener> listeners = find_listeners();
   const std::set<HostAddress> job =
       listeners.empty() ? std::set<HostAddress>{} : addresses_of_job();
+  if (job.empty()) stop_proving_greetings();
   bool guarded = true;
-  for (const int listener : listeners) {
+  for (const auto& [listener, handler] : listeners) {
     if (job.empty()) admit_all(listener);
     guarded &= !job.empty() && admit_only(listener, job);
   }
-  if (!guarded && OMPI_PROC_MY_NAME->vpid == 0) {
+  if (!guarded && !greetings_are_proved() && OMPI_PROC_MY_NAME->vpid == 0) {
     std::fputs("orrery: any host can reach the ports of Open MPI's TCP transport\n", stderr);
   }
 }
