@@ -6,7 +6,11 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <array>
+#include <bit>
 #include <cstring>
+#include <fstream>
+#include <sstream>
 
 #include "base/descriptor.hpp"
 
@@ -34,7 +38,7 @@ End find_end(int socket, decltype(&::getsockname) name_end) {
 }
 
 /// The kernel's record of the socket at `own` that is connected to `other`, or else listens there.
-std::optional<inet_diag_msg> look_up(const End& own, const End& other) {
+std::optional<inet_diag_msg> ask_by_netlink(const End& own, const End& other) {
   struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
@@ -61,20 +65,67 @@ std::optional<inet_diag_msg> look_up(const End& own, const End& other) {
   return reply.body;
 }
 
-}  // namespace
+std::string as_listed(const End& end, std::uint8_t family) {
+  const auto words = std::bit_cast<std::array<std::uint32_t, 4>>(end.host);
+  const std::span host(words.data(), family == AF_INET ? 1 : words.size());
+  return fmt::format("{:08X}:{:04X}", fmt::join(host, ""), ntohs(end.port));
+}
 
-std::optional<uid_t> user_at_other_end(int connection) {
+/// The same from a list that every kernel has, but that is as long as the host has sockets.
+std::optional<inet_diag_msg> find_in_list(const End& own, const End& other) {
+  const std::string ends = as_listed(own, own.family) + " " + as_listed(other, own.family);
+  std::ifstream list(own.family == AF_INET ? "/proc/net/tcp" : "/proc/net/tcp6");
+  for (std::string line; std::getline(list, line);) {
+    const std::size_t at = line.find(ends);
+    if (at == std::string::npos) continue;
+    std::istringstream fields(line.substr(at + ends.size()));
+    inet_diag_msg record{};
+    unsigned state = 0;
+    std::string unused;
+    fields >> std::hex >> state >> unused >> unused >> unused >> std::dec >> record.idiag_uid >>
+        unused >> record.idiag_inode;
+    record.idiag_state = static_cast<std::uint8_t>(state);
+    return record;
+  }
+  return std::nullopt;
+}
+
+/// A kernel that doesn't even know `socket` itself lacks CONFIG_INET_DIAG.
+std::optional<inet_diag_msg> look_up(int socket, const End& own, const End& other) {
+  const bool answers =
+      ask_by_netlink(find_end(socket, ::getsockname), find_end(socket, ::getpeername)).has_value();
+  if (answers) return ask_by_netlink(own, other);
+  // The kernel may skip a line while other sockets come and go.
+  for (int tries = 0; tries < 4; ++tries) {
+    if (const auto record = find_in_list(own, other)) return record;
+  }
+  return std::nullopt;
+}
+
+std::optional<inet_diag_msg> find_other_end(int connection) {
   const auto record =
-      look_up(find_end(connection, ::getpeername), find_end(connection, ::getsockname));
+      look_up(connection, find_end(connection, ::getpeername), find_end(connection, ::getsockname));
   // A closed socket is reported as root's.
   if (!record || record->idiag_state != TCP_ESTABLISHED || record->idiag_inode == 0) {
     return std::nullopt;
   }
-  return record->idiag_uid;
+  return record;
+}
+
+}  // namespace
+
+std::optional<uid_t> user_at_other_end(int connection) {
+  const auto record = find_other_end(connection);
+  return record ? std::optional(record->idiag_uid) : std::nullopt;
+}
+
+std::optional<ino_t> inode_at_other_end(int connection) {
+  const auto record = find_other_end(connection);
+  return record ? std::optional<ino_t>(record->idiag_inode) : std::nullopt;
 }
 
 bool can_find_socket_owners(int listener) {
-  return look_up(find_end(listener, ::getsockname), {}).has_value();
+  return look_up(listener, find_end(listener, ::getsockname), {}).has_value();
 }
 
 }  // namespace orrery::os

@@ -68,6 +68,24 @@ TEST_F(PmixPort, SilentConnectionsOfTheSameUserDoNotStallIt) {
   EXPECT_EQ(finish_job(), 0);
 }
 
+TEST_F(PmixPort, TheSameUserCannotStallItWithoutTheNamespace) {
+  Command intruder = intrude(::geteuid(), "stall");
+  intruder.await("(holding)");
+  EXPECT_EQ(finish_job(), 0);
+}
+
+TEST_F(PmixPort, ABadPmiRequestFromOutsideDoesNotStopTheJob) {
+  for (const char* request : {"'cmd=init pmi_version=2\\n'", "cmd=%05000d"}) {
+    Command stranger({"bash", "-c",
+                      fmt::format("exec 3<> /dev/tcp/127.0.0.1/${{PMIX_SERVER_URI4##*:}} && {{ "
+                                  "(printf {} >&3); cat <&3; true; }}",
+                                  request)},
+                     stolen);
+    EXPECT_EQ(stranger.wait(), 0);
+  }
+  EXPECT_EQ(finish_job(), 0);
+}
+
 TEST_F(PmixPort, TheNamespaceDoesNotFollowFromThePublicJobId) {
   Command status({ORRERY_COMMAND, "status", "--json", std::to_string(job.process())});
   ASSERT_EQ(status.wait(), 0);

@@ -1,12 +1,18 @@
 #include "launch/mpi/pmi_server.hpp"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <charconv>
 #include <map>
 #include <sstream>
 
+#include "launch/descendants.hpp"
+#include "launch/mpi/process_view.hpp"
 #include "launch/output.hpp"
 #include "os/socket.hpp"
+#include "os/socket_owner.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -19,6 +25,20 @@ constexpr std::size_t value_limit = 1024;
 constexpr std::size_t request_limit = 4 * kibibyte;
 /// What a machine's ranks may put between two barriers. More stops the job.
 constexpr std::size_t part_limit = 64 * mebibyte;
+
+bool comes_from_a_descendant(const Descriptor& connection) {
+  const auto inode = os::inode_at_other_end(connection.get());
+  const auto is_other_end = [&](const ProcessView::OpenFile& file) {
+    return file.type == S_IFSOCK && file.inode == inode;
+  };
+  for (std::vector<pid_t> pending = children_of(::getpid()); !pending.empty();) {
+    const pid_t process = pending.back();
+    pending.pop_back();
+    if (std::ranges::any_of(ProcessView(process).open_files(), is_other_end)) return true;
+    std::ranges::copy(children_of(process), std::back_inserter(pending));
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -110,6 +130,7 @@ void PmiServer::read_from(Client& client) {
                               ? failure("sent a PMI request of over {} bytes", request_limit)
                               : answer(client, Request(client.input.substr(0, end)));
     if (!answered) {
+      if (!client.slot && !comes_from_a_descendant(client.socket)) return disconnect(client);
       const std::string who =
           client.slot ? fmt::format("rank {}", ranks_[client.slot->value].value) : "a process";
       host_.abort({.reason = fmt::format("{} {}", who, answered.error())});

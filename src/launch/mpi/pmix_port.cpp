@@ -10,6 +10,7 @@
 #include <climits>
 #include <fstream>
 
+#include "base/bytes.hpp"
 #include "launch/output.hpp"
 #include "os/socket.hpp"
 #include "os/socket_owner.hpp"
@@ -21,6 +22,7 @@ std::atomic<bool> guarding = false;
 /// These are set before libpmix starts the thread that accepts connections.
 std::function<void(Descriptor)> pmi_server;
 std::function<void()> on_first_stranger;
+std::string job_name;
 std::string port_address;
 
 /// Has the kernel hold back a connection until it sends something, for as long as it can: hours.
@@ -42,12 +44,13 @@ void on_listening(int listener) {
   report("this kernel doesn't say who owns a TCP socket, so other users can reach the PMIx port");
 }
 
-/// Each request of PMI-1 starts with these letters, and PMIx starts with a binary header. This
-/// waits for the first bytes, as libpmix would.
-bool speaks_pmi(int connection) {
-  std::string start = "    ";
-  TEMP_FAILURE_RETRY(::recv(connection, start.data(), start.size(), MSG_PEEK | MSG_WAITALL));
-  return start == "cmd=";
+/// A client sends its first message in one piece. This waits for it, as libpmix would.
+std::string peek_at(int connection) {
+  std::string start(4 * kibibyte, '\0');
+  const ssize_t length =
+      TEMP_FAILURE_RETRY(::recv(connection, start.data(), start.size(), MSG_PEEK));
+  start.resize(std::max<ssize_t>(length, 0));
+  return start;
 }
 
 /// Whether the connection is for libpmix. Any other is closed, or handed to the PMI-1 server.
@@ -57,7 +60,9 @@ bool admit(int connection) {
     if (const auto tell = std::exchange(on_first_stranger, nullptr)) tell();
     return false;
   }
-  if (!speaks_pmi(connection)) return caller.release() >= 0;
+  // Each request of PMI-1 starts with these letters, and PMIx starts with a binary header.
+  if (const std::string start = peek_at(connection); !start.starts_with("cmd="))
+    return start.find(job_name) != std::string::npos && caller.release() >= 0;
   ::fcntl(connection, F_SETFL, O_NONBLOCK);
   pmi_server(std::move(caller));
   return false;
@@ -65,7 +70,9 @@ bool admit(int connection) {
 
 }  // namespace
 
-void guard_pmix_port(std::function<void(Descriptor)> serve_pmi, std::function<void()> on_stranger) {
+void guard_pmix_port(std::string job, std::function<void(Descriptor)> serve_pmi,
+                     std::function<void()> on_stranger) {
+  job_name = std::move(job);
   on_first_stranger = std::move(on_stranger);
   pmi_server = std::move(serve_pmi);
   guarding = true;

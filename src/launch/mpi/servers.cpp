@@ -68,7 +68,7 @@ Outcome<> MpiServers::start(const MachineCores& cores) {
   const auto serve_pmi = [this](Descriptor caller) {
     loop_.post([this, socket = caller.release()] { pmi_.serve(Descriptor(socket)); });
   };
-  guard_pmix_port(serve_pmi, [this] {
+  guard_pmix_port(pmix_.job_name(), serve_pmi, [this] {
     loop_.post([] { report("refused another user's process at the port for MPI_Init"); });
   });
   return pmix_.start(machine_, cores, folder, plan_.on_one_host());
