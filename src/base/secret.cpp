@@ -1,11 +1,18 @@
 #include "base/secret.hpp"
 
+#include <new>
+
 #include <sodium.h>
 
 #include "base/invariant.hpp"
 
 namespace orrery {
 namespace {
+
+/// 128 random bits take this many characters in base64.
+constexpr std::size_t length_of_strong_phrase = 22;
+constexpr std::size_t stretching_bytes = 4 * mebibyte;
+constexpr std::size_t stretching_passes = 3;
 
 void start_sodium() {
   static const bool started = sodium_init() >= 0;
@@ -22,6 +29,22 @@ Secret::Secret(std::string_view phrase) {
   start_sodium();
   crypto_generichash(key_.data(), key_.size(), characters(phrase.data()), phrase.size(), nullptr,
                      0);
+  if (phrase.size() >= length_of_strong_phrase) return;
+  // The parties have nothing in common yet but the phrase, so there is no better salt.
+  constexpr std::array<unsigned char, crypto_pwhash_SALTBYTES> salt{"Orrery's secret"};
+  const auto digest = key_;
+  if (crypto_pwhash(key_.data(), key_.size(), reinterpret_cast<const char*>(digest.data()),
+                    digest.size(), salt.data(), stretching_passes, stretching_bytes,
+                    crypto_pwhash_ALG_ARGON2ID13) != 0) {
+    throw std::bad_alloc();
+  }
+}
+
+Secret Secret::derive(std::string_view name) const {
+  Secret derived;
+  crypto_generichash(derived.key_.data(), derived.key_.size(), characters(name.data()), name.size(),
+                     key_.data(), key_.size());
+  return derived;
 }
 
 Proof Secret::prove(std::string_view purpose, std::initializer_list<ByteView> parts) const {

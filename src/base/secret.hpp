@@ -18,7 +18,11 @@ class Secret {
   static constexpr const char* variable = "ORRERY_SECRET";
 
   Secret() = default;
+  /// A short phrase takes milliseconds, so that guessing it does too. Throws `std::bad_alloc`.
   explicit Secret(std::string_view phrase);
+
+  /// Another for each name. None of them gives this one away.
+  [[nodiscard]] Secret derive(std::string_view name) const;
 
   /// Keyed BLAKE2b over fixed-size `parts`. `purpose` keeps a proof from serving elsewhere.
   [[nodiscard]] Proof prove(std::string_view purpose, std::initializer_list<ByteView> parts) const;

@@ -49,7 +49,9 @@ Outcome<Secret> read_phrase_file(const std::filesystem::path& path) {
   const ssize_t length = ::read(file.get(), phrase.data(), phrase.size());
   if (length <= 0) return failure("{} is empty", path.string());
   const std::string_view text(phrase.data(), static_cast<std::size_t>(length));
-  return check_phrase(text, "the text of " + path.string()).map([&] { return Secret(text); });
+  return check_phrase(text, "the text of " + path.string()).map([](const std::string& checked) {
+    return Secret(checked);
+  });
 }
 
 Outcome<Secret> user_secret() {
@@ -58,6 +60,14 @@ Outcome<Secret> user_secret() {
   const auto path = std::filesystem::path(*home) / ".config/orrery/secret";
   if (::access(path.c_str(), F_OK) == 0) return read_phrase_file(path);
   return create_phrase_file(path).and_then([&] { return read_phrase_file(path); });
+}
+
+/// It is the same for all the steps of a Slurm job, until that is requeued.
+std::string name_whole_job() {
+  std::string name = OutsideJob::detect().value_or(OutsideJob{}).name;
+  const auto number = read_variable("SLURM_JOB_ID");
+  if (!number || !name.starts_with("slurm.")) return name;
+  return fmt::format("slurm {} {}", *number, read_variable("SLURM_RESTART_COUNT").value_or("0"));
 }
 
 }  // namespace
@@ -96,7 +106,8 @@ Outcome<Secret> find_shared_secret() {
   // Only mpirun draws the key at random. Under srun, Open MPI derives it from the job's number.
   const auto key = read_variable("OMPI_MCA_orte_precondition_transports");
   if (key && read_variable("OMPI_COMM_WORLD_SIZE")) return Secret(*key);
-  return user_secret().map_error([](const std::string& reason) {
+  const auto of_this_job = [](const Secret& secret) { return secret.derive(name_whole_job()); };
+  return user_secret().map(of_this_job).map_error([](const std::string& reason) {
     return fmt::format("{}; or set {} for the job", reason, Secret::variable);
   });
 }

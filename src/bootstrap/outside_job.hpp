@@ -28,7 +28,8 @@ bool pmi_socket_is_gone();
 
 /// A secret that the job's processes agree on without a word between them, which is all that a
 /// libfabric provider gets: ORRERY_SECRET, else mpirun's random key for the job, else the user's
-/// own phrase in ~/.config/orrery/secret, which is made on first use.
+/// own phrase in ~/.config/orrery/secret, which is made on first use. Each job derives its own from
+/// that.
 Outcome<Secret> find_shared_secret();
 
 }  // namespace orrery::bootstrap

@@ -10,11 +10,13 @@
 namespace orrery::bootstrap {
 namespace {
 
-constexpr std::size_t fewest_characters = 8;
+constexpr std::ptrdiff_t fewest_characters = 8;
 constexpr std::size_t fewest_different_characters = 4;
 
 std::string_view trimmed(std::string_view text) {
   constexpr std::string_view blanks = " \t\r\n";
+  constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
+  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
   text.remove_prefix(std::min(text.find_first_not_of(blanks), text.size()));
   return text.substr(0, text.find_last_not_of(blanks) + 1);
 }
@@ -41,10 +43,11 @@ bool is_placeholder(std::string_view phrase) {
 
 }  // namespace
 
-Outcome<> check_phrase(std::string_view phrase, std::string_view source) {
+Outcome<std::string> check_phrase(std::string_view phrase, std::string_view source) {
   constexpr std::string_view advice = "make one with: head -c 16 /dev/urandom | base64";
   phrase = trimmed(phrase);
-  if (phrase.size() < fewest_characters) {
+  const auto begins_character = [](unsigned char byte) { return (byte & 0xc0) != 0x80; };
+  if (std::ranges::count_if(phrase, begins_character) < fewest_characters) {
     return failure("{} is too short for a secret, with fewer than {} characters; {}", source,
                    fewest_characters, advice);
   }
@@ -52,13 +55,13 @@ Outcome<> check_phrase(std::string_view phrase, std::string_view source) {
       is_placeholder(phrase)) {
     return failure("{} is a placeholder, and no secret; {}", source, advice);
   }
-  return {};
+  return std::string(phrase);
 }
 
 Outcome<std::optional<std::string>> given_phrase() {
-  auto phrase = read_variable(Secret::variable);
+  const auto phrase = read_variable(Secret::variable);
   if (!phrase) return std::nullopt;
-  return check_phrase(*phrase, Secret::variable).map([&] { return std::move(phrase); });
+  return check_phrase(*phrase, Secret::variable);
 }
 
 }  // namespace orrery::bootstrap

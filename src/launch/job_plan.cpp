@@ -68,7 +68,8 @@ Outcome<> choose_secret(JobPlan& plan) {
     std::getline(file, plan.phrase, '\0');
     const bool is_text = file.eof();
     plan.phrase.erase(plan.phrase.find_last_not_of("\r\n") + 1);
-    if (!is_text || plan.phrase.empty()) return failure("--secret-file {} must hold text", name);
+    if (!is_text || plan.phrase.empty())
+      return failure("--secret-file {} must hold text, in ASCII or UTF-8", name);
   } else if (const auto phrase = bootstrap::read_variable(Secret::variable)) {
     plan.phrase = *phrase;
   } else if (plan.on_one_host()) {
@@ -77,10 +78,13 @@ Outcome<> choose_secret(JobPlan& plan) {
     return failure("real machines need the job's secret, in {} or from --secret-file",
                    Secret::variable);
   }
-  plan.secret = Secret(plan.phrase);
   const bool from_file = !plan.options.secret_file.empty();
   return bootstrap::check_phrase(plan.phrase,
-                                 from_file ? "the text of --secret-file" : Secret::variable);
+                                 from_file ? "the text of --secret-file" : Secret::variable)
+      .map([&](const std::string& phrase) {
+        plan.phrase = phrase;
+        plan.secret = Secret(phrase);
+      });
 }
 
 Outcome<> find_addresses(JobPlan& plan) {

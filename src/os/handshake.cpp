@@ -1,10 +1,14 @@
 #include "os/handshake.hpp"
 
+#include <algorithm>
+
 #include <poll.h>
+#include <sodium.h>
 
 namespace orrery::os {
 namespace {
 
+constexpr std::string_view opening_purpose = "handshake: opening";
 constexpr std::string_view acceptor_purpose = "handshake: acceptor";
 constexpr std::string_view dialler_purpose = "handshake: dialler";
 
@@ -13,6 +17,7 @@ constexpr std::string_view dialler_purpose = "handshake: dialler";
 Handshake Handshake::as_dialler(const Secret& secret, const wire::Greeting& greeting) {
   Handshake handshake(secret, true);
   fill_randomly(handshake.opening_.nonce);
+  handshake.opening_.voucher = handshake.voucher_for(handshake.opening_);
   if (greeting.purpose == wire::Purpose::control || greeting.purpose == wire::Purpose::bulk) {
     handshake.opening_.aim = Aim::agent;
     handshake.binding_.agent = greeting.wanted;
@@ -24,6 +29,8 @@ Handshake Handshake::as_dialler(const Secret& secret, const wire::Greeting& gree
 Handshake Handshake::as_acceptor(const Secret& secret, Incarnation self) {
   Handshake handshake(secret, false);
   fill_randomly(handshake.answer_.opening.nonce);
+  fill_randomly(handshake.answer_.opening.voucher);
+  fill_randomly(handshake.answer_.proof);
   handshake.binding_.agent = self;
   return handshake;
 }
@@ -54,6 +61,13 @@ Outcome<> Handshake::complete(const Descriptor& socket, Instant deadline) {
   }
 }
 
+decltype(Handshake::Opening::voucher) Handshake::voucher_for(const Opening& opening) const {
+  const Proof proof = secret_.prove(opening_purpose, {opening.nonce});
+  decltype(Opening::voucher) voucher{};
+  std::copy_n(proof.begin(), voucher.size(), voucher.begin());
+  return voucher;
+}
+
 ByteSpan Handshake::current_message() {
   if (step_ == Step::opening) return writable_bytes_of(opening_);
   if (step_ == Step::answer) return writable_bytes_of(answer_);
@@ -67,7 +81,9 @@ Outcome<> Handshake::finish_step(const Descriptor& socket) {
   const ByteView binding = bytes_of(binding_);
   if (step_ == Step::opening) {
     if (auto bound = bind_to(socket); !bound) return bound;
-    if (!dialler_) answer_.proof = secret_.prove(acceptor_purpose, {opening, answer, binding});
+    const auto due = voucher_for(opening_);
+    if (!dialler_ && sodium_memcmp(opening_.voucher.data(), due.data(), due.size()) == 0)
+      answer_.proof = secret_.prove(acceptor_purpose, {opening, answer, binding});
   } else if (step_ == Step::answer && !dialler_) {
     // Only now, so that a dialler of another version has learnt ours.
     return check(opening_);

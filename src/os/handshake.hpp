@@ -1,10 +1,11 @@
 // Both sides of a new TCP connection prove that they hold the secret:
 //
-//   dialler:   Opening (version, nonce, aim)
+//   dialler:   Opening (version, nonce with a short proof over it, aim)
 //   acceptor:  Answer  (version, nonce, proof over both openings and the binding)
 //   dialler:   Closing (greeting, proof over both openings and the greeting)
 //
-// An acceptor answers any caller, so an impostor can get an answer to the opening that it was sent.
+// A caller without the short proof gets random bytes for a proof, and so nothing to test guesses of
+// the secret on. An impostor can still get an answer to the opening that it was sent.
 // The binding makes that answer useless. It doesn't travel: each side works it out for itself.
 //
 // It reads exactly its own bytes, so the socket can be handed on afterwards.
@@ -61,7 +62,8 @@ class Handshake {
   struct Opening {
     std::array<char, 4> magic{'O', 'R', 'R', 'Y'};
     std::uint32_t version = wire::version;
-    std::array<std::byte, 15> nonce{};
+    std::array<std::byte, 10> nonce{};
+    std::array<std::byte, 5> voucher{};  ///< The short proof. An acceptor's is random.
     Aim aim{};
   };
   /// An agent holds its address for as long as it lives, so the two together leave no room for an
@@ -83,6 +85,7 @@ class Handshake {
 
   Handshake(const Secret& secret, bool dialler) : secret_(secret), dialler_(dialler) {}
 
+  [[nodiscard]] decltype(Opening::voucher) voucher_for(const Opening& opening) const;
   ByteSpan current_message();
   Outcome<> finish_step(const Descriptor& socket);
   Outcome<> bind_to(const Descriptor& socket);

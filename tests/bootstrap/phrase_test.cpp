@@ -54,5 +54,15 @@ TEST(Phrase, APlaceholderInAFileIsRefused) {
   }
 }
 
+TEST(Phrase, WhatAnEditorAddsIsNoPartOfIt) {
+  EXPECT_EQ(bootstrap::check_phrase("\ufeffopen sesame \r\n", "it"), "open sesame");
+  EXPECT_FALSE(bootstrap::check_phrase("\ufeffvwxyz", "it"));
+  EXPECT_FALSE(bootstrap::check_phrase("\ufeff<a secret of yours>", "it"));
+}
+
+TEST(Phrase, ItsLengthIsCountedInCharacters) {
+  EXPECT_FALSE(bootstrap::check_phrase("\u043a\u043b\u044e\u0447", "it"));
+}
+
 }  // namespace
 }  // namespace orrery::test

@@ -112,7 +112,10 @@ TEST_F(Placement, EndpointsOfDifferentJobsHaveTheirOwnAgents) {
     return Variables{{"HOME", home_ / ""}, {"PMIX_NAMESPACE", name}};
   };
   EXPECT_TRUE(share_an_agent(in_job("one"), in_job("one")));
-  EXPECT_FALSE(share_an_agent(in_job("one"), in_job("two")));
+  Variables other = secret_;
+  secret_["PMIX_NAMESPACE"] = "one";
+  other["PMIX_NAMESPACE"] = "two";
+  EXPECT_FALSE(share_an_agent(secret_, other));
 }
 
 TEST_F(Placement, ASecretFileThatOthersCanReadIsRefused) {
@@ -123,6 +126,20 @@ TEST_F(Placement, ASecretFileThatOthersCanReadIsRefused) {
                    {{"HOME", home_ / ""}, {"PMIX_NAMESPACE", "job"}});
   EXPECT_EQ(endpoint.wait(), 1);
   EXPECT_THAT(endpoint.errors(), HasSubstr("mode 600"));
+}
+
+TEST_F(Placement, OnlyTheStepsOfOneSlurmJobShareASecret) {
+  const auto in_step = [&](const char* job, const char* step) {
+    return Variables{{"HOME", home_ / ""},
+                     {"SLURM_JOB_ID", job},
+                     {"SLURM_STEP_ID", step},
+                     {"SLURM_STEP_NUM_NODES", "1"}};
+  };
+  EXPECT_FALSE(share_an_agent(in_step("7", "0"), in_step("7", "1")));
+  Command older({NATIVE_RANKS, "endpoint", home_ / "", "a", "b"}, in_step("8", "0"));
+  Command newer({NATIVE_RANKS, "endpoint", home_ / "", "b", "a"}, in_step("9", "0"));
+  EXPECT_EQ(older.wait(), 1);
+  EXPECT_EQ(newer.wait(), 1);
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ std::vector<std::byte> overhear(const Secret& secret, ByteView content) {
 }  // namespace
 
 void run(Input input) {
-  const Secret secret("fuzz");
+  static const Secret secret("fuzz");
   const ByteView content = input.bytes(input.below(256) * 4);
   const std::vector<std::byte> real = overhear(secret, content);
 

@@ -48,10 +48,11 @@ void relay(Input& input, const Side& from, Side& to) {
 }  // namespace
 
 void run(Input input) {
-  const Secret secret("fuzz");
+  static const Secret secret("fuzz");
+  static const Secret other("other");
   const bool same_secret = !input.one_in(8);
   const auto greeting = input.any<wire::Greeting>();
-  Side dialler(Handshake::as_dialler(same_secret ? secret : Secret("other"), greeting));
+  Side dialler(Handshake::as_dialler(same_secret ? secret : other, greeting));
   Side acceptor(Handshake::as_acceptor(secret, greeting.wanted));
   dialler.advance();
 

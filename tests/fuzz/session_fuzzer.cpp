@@ -43,7 +43,7 @@ class LocalAgent final : core::Host {
   }
 
   const std::string name;
-  const wire::AgentPlan plan{Secret("fuzz"), Rig::self};
+  const wire::AgentPlan plan{Secret("a phrase that is too long to be stretched"), Rig::self};
 
  private:
   using Id = core::SessionId;
