@@ -298,6 +298,7 @@ void Sessions::admit(Newcomer& newcomer) {
                      lenders_.board_file().get()};
   session->couriers.open(couriers_per_rank(), session->channel, process, session->memory);
   session->memory.use_packer(std::bind_front(&ipc::Couriers::copy_packed, &session->couriers));
+  session->memory.use_storer(std::bind_front(&ipc::Couriers::store, &session->couriers));
   std::ranges::copy(session->couriers.rank_ends(), std::back_inserter(handed));
   if (!ipc::send_packet(session->socket, bytes_of(reply), handed)) end(*session);
 }

@@ -146,6 +146,18 @@ std::optional<CourierLine::Moved> CourierLine::receive(const Descriptor& socket,
                .rank_cpu_time = taken ? cpu_time() : 0ns};
 }
 
+std::optional<ssize_t> CourierLine::store(std::uint64_t address, ByteView bytes) {
+  const std::unique_lock lock(claim_, std::try_to_lock);
+  if (!lock || !bring_here() || (bytes.size() > page_bytes && !inward_.enlarge()))
+    return std::nullopt;
+  const ssize_t count = ::write(inward_.file.get(), bytes.data(), bytes.size());
+  if (count <= 0) return std::nullopt;
+  const auto taken = run(Errand::Kind::take, {address, static_cast<std::uint64_t>(count)}, nullptr);
+  call_off_take();
+  const ssize_t stored = count - std::max<ssize_t>(splice_some(inward_.file, sink_, count), 0);
+  return taken || stored > 0 ? std::optional{stored} : std::nullopt;
+}
+
 std::optional<bool> CourierLine::copy_packed(std::uint64_t address, ByteSpan bytes, Use use) {
   const std::unique_lock lock(claim_, std::try_to_lock);
   if (!lock) return std::nullopt;

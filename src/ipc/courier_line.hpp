@@ -70,6 +70,9 @@ class CourierLine {
   std::optional<Moved> receive(const Descriptor& socket, wire::Extent memory,
                                RunningSum* sum = nullptr);
 
+  /// As `RankMemory::Storer`.
+  std::optional<ssize_t> store(std::uint64_t address, ByteView bytes);
+
   /// As `RankMemory::Packer`. Nothing if another thread is using this line.
   std::optional<bool> copy_packed(std::uint64_t address, ByteSpan bytes, Use use);
 

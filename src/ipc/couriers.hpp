@@ -37,6 +37,9 @@ class Couriers {
                                             RunningSum* sum = nullptr) {
     return on_any_line([&](CourierLine& line) { return line.receive(socket, memory, sum); });
   }
+  std::optional<ssize_t> store(std::uint64_t address, ByteView bytes) {
+    return on_any_line([&](CourierLine& line) { return line.store(address, bytes); });
+  }
   /// Copies the start of `from` straight into another rank of this machine, or into this one.
   /// `may_place` is asked once the source's pages are in, and before the target is touched.
   std::optional<CourierLine::Moved> copy(

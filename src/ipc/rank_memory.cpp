@@ -100,6 +100,8 @@ bool RankMemory::write(std::uint64_t address, ByteView bytes) const {
     return true;
   }
   return copy_through_file({address, bytes.size()}, Use::write, [&](std::size_t done) {
+    if (const auto count = storer_ ? storer_(address + done, bytes.subspan(done)) : std::nullopt)
+      return *count;
     return ::pwrite(parts_.memory_file.get(), &bytes[done], bytes.size() - done,
                     static_cast<off_t>(address + done));
   });

@@ -15,10 +15,10 @@
 namespace orrery::ipc {
 
 /// Memory is reached by process_vm_readv and process_vm_writev, or once those are denied, through
-/// the /proc/PID/mem that the rank opened itself. The allocator's arena is mapped here too, but the
-/// rank may have mapped other pages over its own view of that. Every access looks the pages up
-/// anew. Any thread may call, and may be kept for as long as a page of the rank, or the lock on its
-/// address space, takes.
+/// a `Storer` and the /proc/PID/mem that the rank opened itself. The allocator's arena is mapped
+/// here too, but the rank may have mapped other pages over its own view of that. Every access looks
+/// the pages up anew. Any thread may call, and may be kept for as long as a page of the rank, or
+/// the lock on its address space, takes.
 class RankMemory {
  public:
   struct Parts {
@@ -47,6 +47,9 @@ class RankMemory {
   /// part may have been copied.
   using Packer = std::function<bool(std::uint64_t address, ByteSpan bytes, Use use)>;
   static constexpr std::size_t packing_bytes = 256 * kibibyte;
+  /// Has the rank itself store the start of `bytes`, and returns how many it could. Nothing if no
+  /// thread of the rank is at hand.
+  using Storer = std::function<std::optional<ssize_t>(std::uint64_t address, ByteView bytes)>;
 
   RankMemory(Parts parts, bool try_cross_memory)
       : parts_(std::move(parts)), cross_memory_(try_cross_memory) {}
@@ -94,6 +97,8 @@ class RankMemory {
 
   /// Before any other thread uses this memory. Without one, short blocks are slow to copy.
   void use_packer(Packer packer) { packer_ = std::move(packer); }
+  /// The same. Without one, a write through the file can pass an `mprotect`.
+  void use_storer(Storer storer) { storer_ = std::move(storer); }
 
   /// These three also take packed addresses (wire/layout.hpp). A courier that is late may repeat a
   /// write to a fine-grained one until its request ends, so such a write must never be corrected by
@@ -146,6 +151,7 @@ class RankMemory {
 
   Parts parts_;
   Packer packer_;
+  Storer storer_;
   mutable bool cross_memory_;
   mutable bool found_gone_ = false;
   mutable std::array<bool, std::tuple_size_v<Fuses>> fuse_taken_{};

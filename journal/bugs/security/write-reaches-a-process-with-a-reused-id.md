@@ -17,3 +17,11 @@ A rank protected its region for 20 us at a time while a peer wrote to it. In two
 **Test.** `Fuse.LetsAWriteThroughOnlyWhileTheMarksThreadLives`, and `tests/cases/write-reaches-a-process-with-a-reused-id`, whose rank now sets a real mark.
 
 **Found by.** The developer, while fixing the guard against a reused process id.
+
+**What remains has not been staged.** Nothing that a user can do stops a thread between those two steps of the kernel's, so it has no case. These ways to close it were argued, and none was built.
+
+| Option | Why not |
+|---|---|
+| The launcher leaves a dead rank unreaped until its agent has no write in flight | It would close the gap under `orrery run`, but not behind a wrapper, `mpirun` or `srun`, where the parent is another process. |
+| The agent traces the rank, and so is told of its death before its parent | No debugger could attach. |
+| Every write goes [through a thread of the rank](../memory/writes-pass-mprotect-without-cross-memory.md), or else the file | Neither names the rank by its id, and `ORRERY_CROSS_MEMORY=off` is just that. As a default it would cost each small write two switches of thread. |
