@@ -48,9 +48,18 @@ class Backoff {
   int retries_ = 0;
 };
 
+/// For a new intercommunicator, Open MPI duplicates the local one, and holds up the makings of
+/// other threads meanwhile. So all members must have come before. A failure shows in the later
+/// steps.
+inline void await_local_group(MPI_Comm parent) {
+  MPI_Comm local = OMPI_COMM_IS_INTER(parent) ? parent->c_local_comm : parent;
+  local->c_coll->coll_barrier(local, local->c_coll->coll_barrier_module);
+}
+
 /// Makes a communicator that has no number yet. A `copy` gets the parent's attributes and topology.
 inline int make_unnumbered(MPI_Comm* made, MPI_Comm parent, MPI_Group local, MPI_Group remote,
                            bool copy) {
+  if (remote != nullptr) await_local_group(parent);
   opal_hash_table_t* attributes = copy ? parent->c_keyhash : nullptr;
 #if OMPI_MAJOR_VERSION < 5
   return ompi_comm_set(made, parent, 0, nullptr, 0, nullptr, attributes, parent->error_handler,

@@ -1,11 +1,15 @@
-# MPI: create group copies attributes and topology
+# MPI_Comm_create_group copied its parent's attributes and topology
 
 **How it showed.** A communicator from MPI_Comm_create_group gets its parent's attributes and topology, as a duplicate would. A library then finds what it has cached for other members, and two ranks pass for a grid of four. It is the call that docs/mpi.md gives to survivors.
 
 **Found by.** The independent test of MPI, by a model.
 
-**Likely cause.** create_from_group in src/mpi/pml/creation.cpp passes `copy = true` to make_unnumbered. Open MPI's own ompi_comm_create_group does the same, so a plain mpirun and --mpi-transport open-mpi have it too.
+**Cause.** Open MPI does so, and Orrery's replacement had been written to behave alike.
 
-**Fix.** None has been tried. The finder's idea: Pass false. For Open MPI's own transports, the hook would have to hide the parent's attributes and topology from ompi_comm_set.
+**Why the checks missed it.** Their parents had neither.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** Nothing is copied. Open MPI's own transports get a replacement too, of the same three steps as the original. Hiding the parent's attributes during the call was dropped, as another thread may be reading them.
+
+**Cost.** A program that counted on the copy must set its attributes again.
+
+**Test.** The case of this name, and `MpiCommunicators.HaveTheirOwnGroupsAndAttributes` on both transports.

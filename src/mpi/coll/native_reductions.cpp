@@ -40,6 +40,8 @@ const std::pair<const opal_datatype_t&, Element> elements[]{
 std::optional<Operator> find_built_in(MPI_Op op, MPI_Datatype type) {
   const auto* reduction = std::ranges::find(reductions, op, [](auto pair) { return pair.first; });
   if (reduction == std::end(reductions) || op::find_kernel(op, type)) return std::nullopt;
+  // Open MPI makes this from a signed type, but its operators take it for unsigned.
+  if (type == MPI_CHARACTER) return std::nullopt;
   for (const auto& [basic, element] : elements) {
     if (basic.bdt_used == type->super.bdt_used && basic.size == type->super.size)
       return Operator(element, reduction->second);

@@ -7,12 +7,14 @@
 
 #include "base/lasting.hpp"
 #include "mpi/completion.hpp"
+#include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::coll {
 namespace {
 
-/// The requests that have started and not ended. They are in one of the two lists.
-std::atomic<std::size_t> unfinished = 0;
+/// The requests that have started, and neither sleep nor have ended. They are in one of the two
+/// lists.
+std::atomic<std::size_t> awake = 0;
 std::mutex arrivals_mutex;
 Lasting<std::vector<CollectiveRequest*>> arrivals;
 /// Only the call that has set `advancing` uses this list. That keeps out the other threads, and a
@@ -57,9 +59,18 @@ void CollectiveRequest::start() {
   schedule_.rewind();
   if (advance()) return;
   std::call_once(joined_progress_loop, opal_progress_register, progress);
+  if (!sleep()) reminder_.wake();
+}
+
+bool CollectiveRequest::sleep() {
+  return pml::Messenger::instance != nullptr &&
+         static_cast<pml::Transfer*>(schedule_.awaited())->wake_at_end(reminder_);
+}
+
+void CollectiveRequest::Reminder::wake() {
   const std::scoped_lock held(arrivals_mutex);
-  arrivals->push_back(this);
-  ++unfinished;
+  arrivals->push_back(&request);
+  ++awake;
 }
 
 int CollectiveRequest::start_all(std::size_t count, MPI_Request* handles) {
@@ -91,17 +102,20 @@ void CollectiveRequest::complete(int error) {
 }
 
 int CollectiveRequest::progress() {
-  if (unfinished == 0 || advancing.test_and_set(std::memory_order_acquire)) return 0;
-  if (unfinished != active->size()) {
+  if (awake == 0 || advancing.test_and_set(std::memory_order_acquire)) return 0;
+  if (awake != active->size()) {
     const std::scoped_lock held(arrivals_mutex);
     active->insert(active->end(), arrivals->begin(), arrivals->end());
     arrivals->clear();
   }
-  const std::size_t ended =
-      std::erase_if(*active, [](CollectiveRequest* request) { return request->advance(); });
-  if (ended > 0) unfinished -= ended;
+  int ended = 0;
+  awake -= std::erase_if(*active, [&](CollectiveRequest* request) {
+    if (!request->advance()) return request->sleep();
+    ++ended;
+    return true;
+  });
   advancing.clear(std::memory_order_release);
-  return static_cast<int>(ended);
+  return ended;
 }
 
 void CollectiveRequest::stop_progress() {

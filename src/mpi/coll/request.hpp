@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "mpi/coll/schedule.hpp"
+#include "mpi/pml/transfer.hpp"
 
 // Open MPI's header for operators can be read only as C, and the next one needs nothing from it.
 #define OMPI_OP_H
@@ -36,6 +37,14 @@ class CollectiveRequest : ompi_coll_base_nbc_request_t {
   static void stop_progress();
 
  private:
+  /// Has the progress loop look at the request again.
+  struct Reminder final : pml::Sleeper {
+    explicit Reminder(CollectiveRequest& owner) : request(owner) {}
+    void wake() override;
+
+    CollectiveRequest& request;
+  };
+
   ~CollectiveRequest();
 
   static CollectiveRequest& of(MPI_Request handle);
@@ -45,9 +54,13 @@ class CollectiveRequest : ompi_coll_base_nbc_request_t {
   /// Returns whether the collective has ended. The program may then free the request at any time.
   bool advance();
   void complete(int error);
+  /// Returns false if it must be polled instead, as on Open MPI's own transports. Otherwise another
+  /// thread may advance it at once.
+  bool sleep();
 
   Schedule schedule_;
   Judge judge_;
+  Reminder reminder_{*this};
 };
 
 }  // namespace orrery::mpi::coll

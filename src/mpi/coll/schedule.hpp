@@ -69,6 +69,8 @@ class Schedule {
   /// error it only waits for the messages that it has posted, and over Orrery it breaks the
   /// communicator's collectives at every member.
   bool advance();
+  /// After `advance` has returned false, a message without whose end it can't go on.
+  [[nodiscard]] MPI_Request awaited() const { return posted_.back(); }
   /// Waits for the messages that have been posted, and returns the error.
   int finish();
   [[nodiscard]] int error() const { return error_; }

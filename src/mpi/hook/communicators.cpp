@@ -1,15 +1,20 @@
 #include "mpi/hook/communicators.hpp"
 
+#include <tuple>
+
 #include "mpi/coll/module.hpp"
 #include "mpi/hook/duplication.hpp"
+#include "mpi/hook/numbering.hpp"
 #include "mpi/interposition.hpp"
-#include "mpi/open_mpi.hpp"
+#include "mpi/numbers.hpp"
 
 namespace orrery::mpi::hook {
 namespace {
 
 decltype(ompi_comm_free)* own_free = nullptr;
 decltype(ompi_comm_idup)* own_duplicate = nullptr;
+decltype(ompi_comm_create)* own_create = nullptr;
+decltype(ompi_comm_set)* own_set = nullptr;
 
 /// Some intercommunicators have an extra reference for the sake of MPI_Finalize. To drop it, Open
 /// MPI frees whatever has the communicator's number until nothing has. That takes the references of
@@ -33,11 +38,41 @@ int duplicate(MPI_Comm parent, MPI_Comm* result, MPI_Request* request) {
   return (has_tags ? begin_duplication : own_duplicate)(parent, result, request);
 }
 
+/// On an intercommunicator, Open MPI's would list the remote group in the order of the parent.
+int create(MPI_Comm parent, MPI_Group group, MPI_Comm* result) {
+  if (OMPI_COMM_IS_INTRA(parent)) return own_create(parent, group, result);
+  const int rank = ompi_group_rank(group);
+  return ompi_comm_split(parent, rank == MPI_UNDEFINED ? MPI_UNDEFINED : 0, rank, result, false);
+}
+
+template <typename... Arguments>
+int set_up(MPI_Comm* made, MPI_Comm parent, Arguments... arguments) {
+  const std::tuple all(arguments...);
+  const int* remote_ranks = std::get<3>(all);
+  MPI_Group remote_group = std::get<(OMPI_MAJOR_VERSION < 5 ? 8 : 7)>(all);
+  if (parent != nullptr && (remote_ranks != nullptr || remote_group != nullptr))
+    await_local_group(parent);
+  return own_set(made, parent, arguments...);
+}
+
 }  // namespace
+
+int create_from_group(MPI_Comm parent, MPI_Group group, int tag, MPI_Comm* result) {
+  MPI_Comm made = nullptr;
+  int error = make_unnumbered(&made, parent, group, nullptr, false);
+  if (error == OMPI_SUCCESS)
+    error = find_number(made, parent, nullptr, &tag, nullptr, false, OMPI_COMM_CID_GROUP);
+  if (error == OMPI_SUCCESS)
+    error = ompi_comm_activate(&made, parent, nullptr, &tag, nullptr, false, OMPI_COMM_CID_GROUP);
+  *result = error == OMPI_SUCCESS ? made : MPI_COMM_NULL;
+  return error;
+}
 
 bool mend_communicators() {
   return interpose(within_libmpi(), "ompi_comm_free", free_communicator, own_free) &&
-         interpose(within_libmpi(), "ompi_comm_idup", duplicate, own_duplicate);
+         interpose(within_libmpi(), "ompi_comm_create", create, own_create) &&
+         interpose<decltype(ompi_comm_set)>(within_libmpi(), "ompi_comm_set", set_up, own_set) &&
+         mend_numbering() && interpose(within_libmpi(), "ompi_comm_idup", duplicate, own_duplicate);
 }
 
 }  // namespace orrery::mpi::hook

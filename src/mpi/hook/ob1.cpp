@@ -13,6 +13,7 @@
 #include <string_view>
 
 #include "mpi/hook/arrivals.hpp"
+#include "mpi/hook/communicators.hpp"
 #include "mpi/interposition.hpp"
 
 namespace orrery::mpi::hook {
@@ -92,7 +93,7 @@ int create_group(MPI_Comm parent, MPI_Group group, int tag, MPI_Comm* result) {
   constexpr std::int64_t free_tags = 1 << 28;
   constexpr std::int64_t tags_per_parent = 1 << 12;
   const std::int64_t offset = (ompi_comm_get_cid(parent) * tags_per_parent + tag) % free_tags;
-  return own_create_group(parent, group, static_cast<int>(INT32_MIN + offset), result);
+  return create_from_group(parent, group, static_cast<int>(INT32_MIN + offset), result);
 }
 
 }  // namespace

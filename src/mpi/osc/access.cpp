@@ -98,6 +98,7 @@ tl::expected<Transfer, int> Transfer::plan(const Access& access, const Member& t
     const auto arithmetic = op::Arithmetic::of(access.op, access.target.type);
     if (!arithmetic) return tl::unexpected(MPI_ERR_OP);
     form.arithmetic = *arithmetic;
+    ::fegetmode(&form.modes);
   } else if (access.is_atomic) {
     form.arithmetic = op::Arithmetic::without_operator(access.target.type);
   }

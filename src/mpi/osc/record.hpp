@@ -2,6 +2,7 @@
 // carries out one at a time and in order. That alone makes accumulates atomic and ordered.
 #pragma once
 
+#include <cfenv>
 #include <cstdint>
 #include <span>
 
@@ -50,6 +51,7 @@ struct Record {
   std::int32_t sender = 0;    ///< Its rank in the window.
   WindowNumber window = 0;
   WindowNumber senders_window = 0;
+  femode_t modes{};  ///< The origin's floating-point modes, if it combines.
 
   [[nodiscard]] std::size_t pieces_length() const { return piece_count * sizeof(Piece); }
   [[nodiscard]] std::size_t body_length() const { return pieces_length() + payload_length; }

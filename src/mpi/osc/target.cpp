@@ -12,6 +12,23 @@ std::uintptr_t end_of_page(std::uintptr_t address) {
   return (address + page_length - 1) / page_length * page_length;
 }
 
+/// An accumulate rounds as its origin does, whichever thread works it out. It never traps there.
+class OriginsModes {
+ public:
+  explicit OriginsModes(const femode_t& modes) {
+    ::fegetenv(&own_);
+    ::feclearexcept(FE_ALL_EXCEPT);
+    ::fesetmode(&modes);
+    ::fedisableexcept(FE_ALL_EXCEPT);
+  }
+  OriginsModes(const OriginsModes&) = delete;
+  OriginsModes& operator=(const OriginsModes&) = delete;
+  ~OriginsModes() { ::fesetenv(&own_); }
+
+ private:
+  fenv_t own_{};
+};
+
 }  // namespace
 
 void Target::attach(const void* start, std::size_t length) {
@@ -56,6 +73,8 @@ void Target::access(const Record& record, Body body) {
   char* result = record.fetches ? answer(record.sender, length) : nullptr;
   if (record.answered && !record.fetches) answer(record.sender);
   const Body payload = body.subspan(record.pieces_length());
+  std::optional<OriginsModes> modes;
+  if (record.effect == Effect::combine) modes.emplace(record.modes);
   if (own_gate_.is_open() && suits_cells(record) && has_whole_elements(record, pieces))
     return update(record, pieces, payload, result);
   if (record.fetches) gather(result, base_, pieces);

@@ -25,7 +25,10 @@ bool found_no_room(MPI_Request request) {
 
 int release(MPI_Request* request) {
   repairs.forget(*request);
-  static_cast<Transfer*>(std::exchange(*request, MPI_REQUEST_NULL))->disown();
+  auto* transfer = static_cast<Transfer*>(std::exchange(*request, MPI_REQUEST_NULL));
+  if (!has_ended(transfer) && transfer->receiving() && transfer->has_gaps())
+    Messenger::instance->has_freed_receives = true;
+  transfer->disown();
   return OMPI_SUCCESS;
 }
 

@@ -64,7 +64,7 @@ Outcome establish(MPI_Comm made, MPI_Comm parent, const Assembly& assembly) {
 int create_from_group(MPI_Comm parent, MPI_Group group, int tag, MPI_Comm* result) {
   *result = MPI_COMM_NULL;
   MPI_Comm made = nullptr;
-  const int error = make_unnumbered(&made, parent, group, nullptr, true);
+  const int error = make_unnumbered(&made, parent, group, nullptr, false);
   if (error != OMPI_SUCCESS) return error;
   const Outcome outcome = establish(made, parent, {ranks_in_world(group), purpose_of(parent, tag)});
   if (!outcome) return outcome.error();
@@ -197,11 +197,25 @@ int create_intercommunicator(MPI_Comm local, int leader, MPI_Comm bridge, int ot
   return MPI_SUCCESS;
 }
 
+/// Open MPI's ignores the failure of its barrier. The handle is freed whatever the outcome.
+int disconnect(MPI_Comm* handle) {
+  constexpr const char* name = "MPI_Comm_disconnect";
+  MPI_Comm world = MPI_COMM_WORLD;
+  MPI_Comm comm = handle != nullptr ? *handle : MPI_COMM_NULL;
+  if (handle == nullptr || ompi_comm_invalid(comm) || comm == world || comm == MPI_COMM_SELF)
+    return OMPI_ERRHANDLER_INVOKE(world, MPI_ERR_COMM, name);
+  int error = comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module);
+  if (error != MPI_SUCCESS) error = OMPI_ERRHANDLER_INVOKE(comm, error, name);
+  ompi_comm_free(handle);
+  return error;
+}
+
 }  // namespace
 
 bool take_over_creation() {
   return redirect("ompi_comm_create_group", reinterpret_cast<void*>(create_from_group)) &&
          redirect("PMPI_Intercomm_create", reinterpret_cast<void*>(create_intercommunicator)) &&
+         redirect("PMPI_Comm_disconnect", reinterpret_cast<void*>(disconnect)) &&
          redirect("ompi_file_close", reinterpret_cast<void*>(io::close_file));
 }
 

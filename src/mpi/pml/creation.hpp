@@ -2,7 +2,7 @@
 //
 // Those two make a communicator from messages that no collective covers, and a rank that meets an
 // error returns without a word to those that wait for it. No component can replace them, so they
-// are redirected. So is MPI_File_close, for the sake of its error.
+// are redirected. So are MPI_Comm_disconnect and MPI_File_close, for the sake of their errors.
 #pragma once
 
 namespace orrery::mpi::pml {

@@ -217,6 +217,11 @@ Messenger::Turn Messenger::wait(Transfer* only, Timeout timeout) {
   if (must_poll()) return Turn::declined;
   const Visit visit(*this);
   if (step_has_ended_) return Turn::declined;
+  if (has_freed_receives) {
+    if (collect(timeout) == 0) return Turn::fruitless;
+    collect_all();
+    return Turn::fruitful;
+  }
   if (only == nullptr || steps_under_way_ > 0)
     return collect(timeout) > 0 ? Turn::fruitful : Turn::fruitless;
   if (!under_way_.contains(*only)) return Turn::declined;
@@ -256,7 +261,7 @@ bool Messenger::would_fail(MPI_Comm comm, int rank, int tag) {
   const Visit visit(*this);
   take_recent_news();
   if (!Communicator::of(comm)->refuses(rank, tag, *peers_)) return false;
-  count_failure(*Communicator::of(comm));
+  ++failures_;
   return true;
 }
 
@@ -272,7 +277,13 @@ void Messenger::note_report(MPI_Comm comm, int rank, int tag) {
   if (!communicators_.contains(comm)) return;
   take_news();
   Communicator::of(comm)->note_report(rank, tag, *peers_);
-  count_failure(*Communicator::of(comm));
+  ++failures_;
+  if (!Communicator::of(comm)->is_only_revoked()) has_told_of_loss_ = true;
+}
+
+void Messenger::note_error() {
+  const Visit visit(*this);
+  if (peers_->any_lost()) has_told_of_loss_ = true;
 }
 
 /// Only a claim that waits can see past the cap on envelopes.
@@ -492,11 +503,6 @@ void Messenger::revoke_for_own_error(Communicator& home, int error) {
   revoke({home.identity(), peers_->world().rank()});
 }
 
-void Messenger::count_failure(const Communicator& home) {
-  ++failures_;
-  if (!home.is_only_revoked()) has_told_of_loss_ = true;
-}
-
 void Messenger::strike_off(Transfer& transfer) {
   if (!under_way_.contains(transfer)) return;
   under_way_.remove(transfer);
@@ -524,7 +530,7 @@ void Messenger::end(Transfer& transfer) {
       if (transfer.call().peer == MPI_ANY_SOURCE && !is_collective(transfer.call().tag)) {
         home.note_report(MPI_ANY_SOURCE, transfer.call().tag, *peers_);
       }
-      count_failure(home);
+      ++failures_;
     }
   }
   (first_ended_ == nullptr ? first_ended_ : last_ended_->next_ended) = &transfer;

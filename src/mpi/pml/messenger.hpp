@@ -52,6 +52,9 @@ class Messenger {
   Turn wait(Transfer* only, Timeout timeout);
   /// If so, every `wait` is declined from now on.
   [[nodiscard]] bool must_poll() const { return lock_.was_contended(); }
+  /// Whether the program has ever freed an unfinished receive that must be unpacked. Nobody waits
+  /// for that, so from then on no `wait` overlooks a transfer.
+  std::atomic<bool> has_freed_receives = false;
   /// Null until the first window is made.
   std::atomic<Companion*> companion = nullptr;
 
@@ -69,7 +72,9 @@ class Messenger {
   bool refuses(MPI_Comm comm, int rank, int tag);
   /// For a call that has failed by itself, and is about to say so.
   void note_report(MPI_Comm comm, int rank, int tag);
-  /// How many calls and transfers have reported a loss or a revocation.
+  /// For any call that gives the program the error of a loss.
+  void note_error();
+  /// How many calls and transfers have failed for a loss or a revocation. Open MPI hides some.
   [[nodiscard]] std::uint64_t failures() const { return failures_; }
   [[nodiscard]] bool has_told_of_loss() const { return has_told_of_loss_; }
   /// Whether any transfer has ended with an error, of whatever kind.
@@ -124,7 +129,6 @@ class Messenger {
   void look_for_deserter(const Communicator& home);
   void revoke(const Revocation& revocation);
   void revoke_for_own_error(Communicator& home, int error);
-  void count_failure(const Communicator& home);
   void discard_unwanted_messages(bool of_farewell);
   void strike_off(Transfer& transfer);
   void end(Transfer& transfer);

@@ -20,9 +20,10 @@ namespace {
 thread_local MPI_Comm latest_comm = nullptr;
 thread_local int latest_source = MPI_PROC_NULL;
 
-/// Whether the next call of an error handler is for requests. Open MPI calls that of MPI_COMM_WORLD
-/// for a nonblocking collective, whichever communicator that was on.
+/// Whether the next call of an error handler is for requests.
 thread_local bool for_requests = false;
+/// If it is for that of a collective, its communicator. Open MPI 4 would take MPI_COMM_WORLD.
+thread_local MPI_Comm comm_of_request = nullptr;
 
 /// Whether the next one is for a collective that has failed, but has taken all its steps.
 thread_local bool for_finished_collective = false;
@@ -59,6 +60,9 @@ int report_error(ompi_errhandler_t* handler, void* object, int kind, int error, 
       Messenger::instance->note_report(comm, MPI_PROC_NULL, some_collective_tag);
     }
   }
+  if (of_loss && Messenger::instance != nullptr) Messenger::instance->note_error();
+  if (MPI_Comm own = std::exchange(comm_of_request, nullptr))
+    return ompi_errhandler_invoke(own->error_handler, own, own->errhandler_type, error, call);
   return ompi_errhandler_invoke(handler, object, kind, error, call);
 }
 
@@ -87,13 +91,22 @@ void note_report_of(MPI_Request request) {
 
 int report_failed_requests(int count, MPI_Request* requests, const char* call) {
   for (MPI_Request request : std::span(requests, count)) note_report_of(request);
-  return hand_over_errors(count, requests, call);
+  const MPI_Request* first = std::find_if(requests, requests + count, [](MPI_Request request) {
+    return request != MPI_REQUEST_NULL && request->req_status.MPI_ERROR != MPI_SUCCESS;
+  });
+  return first == requests + count ? MPI_SUCCESS : hand_over_errors(*first, count, requests, call);
 }
 
-int hand_over_errors(int count, MPI_Request* requests, const char* call) {
+int hand_over_errors(MPI_Request first, int count, MPI_Request* requests, const char* call) {
+  MPI_Comm comm =
+      first->req_type == OMPI_REQUEST_COLL ? coll::CollectiveRequest::comm_of(first) : nullptr;
+  if (comm != nullptr) OBJ_RETAIN(comm);
+  comm_of_request = comm;
   for_requests = true;
   const int error = ompi_errhandler_request_invoke(count, requests, call);
   for_requests = false;
+  comm_of_request = nullptr;
+  if (comm != nullptr) OBJ_RELEASE(comm);
   return error;
 }
 

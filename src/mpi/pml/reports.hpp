@@ -17,8 +17,9 @@ void watch_reports();
 /// For a request whose outcome the program is being given.
 void note_report_of(MPI_Request request);
 
-/// Calls the error handler for the first of the requests that has failed, and frees all that have.
-int hand_over_errors(int count, MPI_Request* requests, const char* call);
+/// Calls the error handler for the `first` of the requests that has failed, and frees all that
+/// have.
+int hand_over_errors(MPI_Request first, int count, MPI_Request* requests, const char* call);
 /// Both of the above.
 int report_failed_requests(int count, MPI_Request* requests, const char* call);
 

@@ -1,7 +1,9 @@
 #include "mpi/pml/topologies.hpp"
 
-// This needs the configuration that the header above has brought in.
+// These need the configuration that the header above has brought in.
+#include <ompi/errhandler/errhandler.h>
 #include <ompi/info/info.h>
+#include <ompi/mca/topo/base/base.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -148,6 +150,27 @@ int give_up(mca_topo_base_module_t* module, int error, MPI_Comm* result) {
   return error;
 }
 
+/// Open MPI uses `map` only if the communicator has such a topology already. Otherwise even the
+/// ranks outside the new one would get a place in it.
+int find_place(MPI_Comm comm, bool has_arguments, const char* name, const auto& map) {
+  MPI_Comm world = MPI_COMM_WORLD;
+  if (ompi_comm_invalid(comm)) return OMPI_ERRHANDLER_INVOKE(world, MPI_ERR_COMM, name);
+  if (OMPI_COMM_IS_INTER(comm)) return OMPI_ERRHANDLER_INVOKE(comm, MPI_ERR_COMM, name);
+  const int error = has_arguments ? map() : MPI_ERR_ARG;
+  return error == MPI_SUCCESS ? error : OMPI_ERRHANDLER_INVOKE(comm, error, name);
+}
+
+int map_grid(MPI_Comm comm, int axes, const int* sides, const int* periods, int* rank) {
+  return find_place(comm, sides != nullptr && periods != nullptr && rank != nullptr, "MPI_Cart_map",
+                    [&] { return mca_topo_base_cart_map(comm, axes, sides, periods, rank); });
+}
+
+int map_graph(MPI_Comm comm, int nodes, const int* ends, const int* edges, int* rank) {
+  return find_place(comm, nodes > 0 && ends != nullptr && edges != nullptr && rank != nullptr,
+                    "MPI_Graph_map",
+                    [&] { return mca_topo_base_graph_map(comm, nodes, ends, edges, rank); });
+}
+
 }  // namespace
 
 int create_distributed(mca_topo_base_module_t* module, MPI_Comm parent, int count,
@@ -180,6 +203,8 @@ int create_distributed(mca_topo_base_module_t* module, MPI_Comm parent, int coun
 
 bool take_over_topologies() {
   return redirect("ompi_comm_enable", reinterpret_cast<void*>(enable)) &&
+         redirect("PMPI_Cart_map", reinterpret_cast<void*>(map_grid)) &&
+         redirect("PMPI_Graph_map", reinterpret_cast<void*>(map_graph)) &&
          redirect("mca_topo_base_dist_graph_create", reinterpret_cast<void*>(create_distributed)) &&
          redirect("mca_topo_base_dist_graph_create_adjacent",
                   reinterpret_cast<void*>(create_adjacent));

@@ -120,7 +120,14 @@ bool Transfer::stage(bool in_attached_buffer) {
 
 void Transfer::complete() {
   payload_.unstage();
+  Sleeper* sleeper = is_of_schedule(call_.tag) && is_decided_.exchange(true) ? sleeper_ : nullptr;
   mark_ended(this);
+  if (sleeper != nullptr) sleeper->wake();
+}
+
+bool Transfer::wake_at_end(Sleeper& sleeper) {
+  sleeper_ = &sleeper;
+  return !is_decided_.exchange(true);
 }
 
 Transfer::Posted Transfer::post(std::uint64_t serial) {

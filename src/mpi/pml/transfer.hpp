@@ -43,6 +43,15 @@ inline bool is_buffer_only(const Call& call, std::size_t length) {
 /// Fills in all but the error.
 void describe(ompi_status_public_t& status, const Completion& message);
 
+/// What has nothing to do until a transfer has ended.
+class Sleeper {
+ public:
+  virtual void wake() = 0;
+
+ protected:
+  ~Sleeper() = default;
+};
+
 class Transfer : public ompi_request_t {
  public:
   /// The program's handle is its one holder.
@@ -65,6 +74,7 @@ class Transfer : public ompi_request_t {
   [[nodiscard]] bool receiving() const { return call_.kind == Call::Kind::receive; }
   [[nodiscard]] bool sending() const { return is_message() && !receiving(); }
   [[nodiscard]] bool sends_to_itself() const;
+  [[nodiscard]] bool has_gaps() const { return !payload_.contiguous(); }
   /// Whether the program is not to wait for the delivery, which needs a transfer of its own.
   [[nodiscard]] bool needs_carrier() const;
   [[nodiscard]] Communicator& communicator() const { return *Communicator::of(call_.comm); }
@@ -80,6 +90,8 @@ class Transfer : public ompi_request_t {
   bool prepare();
   /// Tells Open MPI that it has ended.
   void complete();
+  /// For a step of a schedule, in any thread. Returns false if it is too late for that.
+  bool wake_at_end(Sleeper& sleeper);
 
   // Under the messenger's lock.
 
@@ -145,6 +157,9 @@ class Transfer : public ompi_request_t {
   Rank culprit_ = no_rank;
   bool cancelling_ = false;
   bool rejected_ = false;
+  Sleeper* sleeper_ = nullptr;
+  /// Set by the first of `wake_at_end` and `complete`.
+  std::atomic<bool> is_decided_ = false;
   std::atomic<int> holders_ = 1;
   std::atomic<bool> owned_ = true;
 };

@@ -149,7 +149,7 @@ int report_and_keep(MPI_Request request, const char* call) {
   stand_in.req_mpi_object = request->req_mpi_object;
   stand_in.req_free = [](MPI_Request*) -> int { return OMPI_SUCCESS; };
   MPI_Request handle = &stand_in;
-  return hand_over_errors(1, &handle, call);
+  return hand_over_errors(request, 1, &handle, call);
 }
 
 int get_status(MPI_Request request, int* over, MPI_Status* status) {

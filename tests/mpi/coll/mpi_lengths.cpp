@@ -35,12 +35,28 @@ void blocks_that_do_not_fit() {
   for (int member = 0; member < size; ++member) CHECK(in[2 * member] == member);
 }
 
+/// Orrery's own arithmetic must take each type's sign as Open MPI's does.
+void extremes_of_bytes() {
+  for (MPI_Datatype type : {MPI_CHAR, MPI_SIGNED_CHAR, MPI_UNSIGNED_CHAR, MPI_CHARACTER, MPI_BYTE,
+                            MPI_INTEGER1, MPI_INT8_T, MPI_UINT8_T}) {
+    for (MPI_Op op : {MPI_MAX, MPI_MIN}) {
+      const unsigned char high = 200;
+      unsigned char expected = 1;
+      unsigned char value = rank == 0 ? high : expected;
+      MPI_Reduce_local(&high, &expected, 1, type, op);
+      MPI_Allreduce(MPI_IN_PLACE, &value, 1, type, op, world);
+      CHECK(value == expected);
+    }
+  }
+}
+
 }  // namespace
 
 int main() {
   begin(false);
   long_scatters();
   long_scans();
+  extremes_of_bytes();
   blocks_that_do_not_fit();
   CHECK(MPI_Finalize() == MPI_SUCCESS);
   std::puts("done");

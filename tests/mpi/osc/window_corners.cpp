@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cfenv>
 #include <csignal>
 #include <map>
 #include <string>
@@ -373,6 +374,18 @@ void failed_stores() {
   MPI_Win_free(&dynamic);
 }
 
+/// Rank 0 rounds upwards, and the others don't.
+void rounding() {
+  const Window<double> window(1, MPI_COMM_WORLD, 1);
+  const double tiny = 1e-30;
+  std::fesetround(rank == 0 ? FE_UPWARD : FE_TONEAREST);
+  MPI_Win_fence(0, window);
+  MPI_Accumulate(&tiny, 1, MPI_DOUBLE, (rank + 1) % size, 0, 1, MPI_DOUBLE, MPI_SUM, window);
+  MPI_Win_fence(0, window);
+  require((window.values[0] > 1) == (rank == 1) && (std::fegetround() == FE_UPWARD) == (rank == 0));
+  std::fesetround(FE_TONEAREST);
+}
+
 #ifdef JOINS
 void own_join() {
   Window<long> window(1);
@@ -389,6 +402,7 @@ void own_join() {
 const std::map<std::string, void (*)()> corners{
     {"audits", audits},
     {"signs", signs},
+    {"rounding", rounding},
     {"overtaking", overtaking},
     {"no_calls", no_calls},
     {"threads", threads},

@@ -68,6 +68,10 @@ TEST_P(MpiWindows, AFailedStoreFailsTheEpochAtItsTarget) {
   expect_done("--machines 3 --on-failure continue", 3, {WINDOW_CORNERS, "failed_stores"});
 }
 
+TEST_P(MpiWindows, AnAccumulateRoundsAsItsOriginDoes) {
+  expect_done("--machines 3", 3, {WINDOW_CORNERS, "rounding"});
+}
+
 TEST_P(MpiWindows, ThreadsShareThem) {
   expect_done("--machines 3", 3, {WINDOW_CORNERS, "threads"});
 }

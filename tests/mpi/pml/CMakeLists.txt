@@ -1,5 +1,5 @@
 # These programs load the component, so they have whatever sanitizer it has.
-foreach(program IN ITEMS mpi_corners mpi_layouts mpi_progress mpi_random mpi_survivors)
+foreach(program IN ITEMS mpi_corners mpi_layouts mpi_makings mpi_progress mpi_random mpi_survivors)
   add_executable(${program} ${program}.cpp ../../launch/beside_open_mpi.c)
   target_link_libraries(${program} PRIVATE PkgConfig::ompi)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -38,6 +38,25 @@ INSTANTIATE_TEST_SUITE_P(, MpiCorner,
                                 "cancelled_unwanted_sends", "strided_messages"),
                          [](const auto& test) { return test.param; });
 
+void expect_made_on_both_transports(const char* name) {
+  expect_done(two_by_two, 4, {MPI_MAKINGS, name});
+  Command job(orrery_run_on_open_mpi(two_by_two, {MPI_MAKINGS, name}));
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(find_all(job.output(), "(done)"), SizeIs(4));
+}
+
+TEST(MpiCommunicators, HaveTheirOwnGroupsAndAttributes) {
+  expect_made_on_both_transports("groups");
+}
+
+TEST(MpiCommunicators, ThreadsMakeThemInAnyOrder) {
+  expect_made_on_both_transports("threads");
+}
+
+TEST(MpiCommunicators, RanksOutsideATopologyAreMappedToNoPlace) {
+  expect_done(two_by_two, 4, {MPI_MAKINGS, "maps"});
+}
+
 TEST(MpiProgress, NonblockingCollectivesNeedNoCalls) {
   const Scratch folder;
   expect_done(two_by_two, 4, {MPI_PROGRESS, "collectives", folder / ""});
