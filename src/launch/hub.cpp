@@ -101,11 +101,13 @@ void Hub::hear(Member& member, Message message) {
   }
   if (state_ != State::running) return;
   if (message.kind == ready && ++ready_ == seats_.size()) broadcast({ready});
-  // A team takes a machine back after any pause, and on one host its death closes its link.
-  if (message.kind == ready && member.local && plan_.options.on_failure == FailurePolicy::recover) {
-    member.link->outlast_any_silence();
+  // Such a job takes a machine back after any pause, and on one host its death closes its link.
+  if (message.kind == ready && member.local && plan_.options.on_failure != FailurePolicy::stop) {
+    member.link->outlast_any_silence([this] { break_fences(); });
   }
   if (message.kind == team_news) hear_of_team(member, message.as_team_news());
+  if (message.kind == absent_from_mpi && !std::exchange(mpi_lacks_a_rank_, true))
+    broadcast(message);
   if (message.kind == fence_broken) break_fences();
   if (message.kind == rejoined) dismiss(message.body);
   if (message.kind == fence) add_to_fence(member, std::move(message));

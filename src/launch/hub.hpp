@@ -95,6 +95,7 @@ class Hub {
   std::size_t fence_parts_ = 0;
   std::int32_t fence_protocol_ = 0;  ///< Of those parts.
   bool fences_broken_ = false;
+  bool mpi_lacks_a_rank_ = false;
   wire::TeamFate team_fate_{};
   std::optional<Failure> first_failure_;
   std::optional<Failure> cause_of_stop_;  ///< The first of the failures that stop the job.

@@ -136,10 +136,11 @@ void Link::tick() {
     queue_pulse(acknowledged_ + unacknowledged_.size());
     write_some();
   }
-  if (peer_ == Peer::parent || outlasts_silence_) return;
+  if (peer_ == Peer::parent) return;
   silence_ += pulse_interval;
   if (peer_ == Peer::remote && clock_leads_.empty()) return;
   if (patience_) *patience_ -= pulse_interval;
+  if (silence_ >= silence_limit && on_long_silence_) return on_long_silence_();
   if (silence_ >= silence_limit || (patience_ && *patience_ <= 0s)) end();
 }
 

@@ -14,20 +14,21 @@ namespace orrery::launch {
 
 struct Message {
   enum class Kind : std::uint32_t {
-    join,          ///< To the hub, first: a Join.
-    table,         ///< From the hub, once all have joined: the JobTable.
-    ready,         ///< On one host: this agent has started. From the hub: all have.
-    fence,         ///< To the hub, a machine's part of a fence. From it, all the parts.
-    fence_broken,  ///< To the hub: this machine can't fence again. From it: so none can finish.
-    failed,        ///< A rank has failed, and the job goes on. From the hub: the first so far.
-    stop,          ///< The job must end, for this failure.
-    finished,      ///< To the hub: every failure of this machine's ranks has been told.
-    verdict,       ///< From the hub: the job's status, and the reason unless that is 0.
-    undecided,     ///< From the hub: a machine has rejoined without it, or is lost and may have.
-    goodbye,       ///< The speaker is done, so the end of the link says nothing more.
-    pulse,         ///< The Link's own: a sign of life, and an acknowledgement.
-    rejoined,      ///< To the hub: a later start has taken the place of this MachineId.
-    team_news,     ///< To the hub, a machine's TeamNews. From it, the greatest fate among them.
+    join,             ///< To the hub, first: a Join.
+    table,            ///< From the hub, once all have joined: the JobTable.
+    ready,            ///< On one host: this agent has started. From the hub: all have.
+    fence,            ///< To the hub, a machine's part of a fence. From it, all the parts.
+    fence_broken,     ///< To the hub: this machine can't fence again. From it: so none can finish.
+    failed,           ///< A rank has failed, and the job goes on. From the hub: the first so far.
+    stop,             ///< The job must end, for this failure.
+    finished,         ///< To the hub: every failure of this machine's ranks has been told.
+    verdict,          ///< From the hub: the job's status, and the reason unless that is 0.
+    undecided,        ///< From the hub: a machine has rejoined without it, or is lost and may have.
+    goodbye,          ///< The speaker is done, so the end of the link says nothing more.
+    pulse,            ///< The Link's own: a sign of life, and an acknowledgement.
+    rejoined,         ///< To the hub: a later start has taken the place of this MachineId.
+    team_news,        ///< To the hub, a machine's TeamNews. From it, the greatest fate among them.
+    absent_from_mpi,  ///< A rank has ended before MPI_Init. From the hub: the first such.
   };
 
   Kind kind{};
@@ -87,7 +88,8 @@ class Link {
   void send(Frame frame);
   void send(const Message& message) { send(encode(message)); }
   void end();
-  void outlast_any_silence() { outlasts_silence_ = true; }
+  /// From now on a silence past the limit calls this at each pulse, and doesn't end the link.
+  void outlast_any_silence(EventLoop::Action action) { on_long_silence_ = std::move(action); }
 
   /// Empty between connections.
   [[nodiscard]] const Descriptor& socket() const { return socket_; }
@@ -110,7 +112,7 @@ class Link {
 
   EventLoop& loop_;
   Peer peer_;
-  bool outlasts_silence_ = false;
+  EventLoop::Action on_long_silence_;
   Listener listener_;
   bool ended_ = false;
 

@@ -220,6 +220,9 @@ void Machine::on_message(std::optional<Message> message) {
     mpi_->finish_fence(std::move(message->body));
   } else if (message->kind == fence_broken && mpi_ && !stopping) {
     mpi_->finish_fence(std::nullopt);
+  } else if (message->kind == absent_from_mpi && !stopping) {
+    why_mpi_cannot_begin_ = message->as_failure().reason;
+    check_mpi_can_begin();
   } else if (message->kind == team_news) {
     learn_of_team(message->as_team_news().fate);
   } else if (message->kind == stop) {
@@ -376,6 +379,8 @@ void Machine::on_agent_ending(const Ending& ending) {
     signal_ranks(SIGKILL);
     if (state_ == State::running) {
       failure.reason += "; start this machine again with --rejoin";
+      // A real machine's launcher asks for that with its status.
+      if (recovers() && !plan_.on_one_host()) verdict_.note(failure);
       return recovers() ? withdraw_from_team(failure.reason) : fail(failure);
     }
   }
@@ -411,6 +416,12 @@ void Machine::retire(RankProcess& rank, const wire::RankExit& exit) {
   rank.over = exit;
   if (recovers()) learn_of_team(team_.fate);
   finish_watch_if_needless();
+  if (mpi_ && !rank.began_mpi && why_mpi_cannot_begin_.empty()) {
+    why_mpi_cannot_begin_ =
+        fmt::format("rank {} on machine {} ended before MPI_Init, where others wait for it",
+                    rank.rank.value, place_.id.value);
+    tell_hub(Message::of(Message::Kind::absent_from_mpi, {0, why_mpi_cannot_begin_}));
+  }
   check_mpi_can_begin();
   if (mpi_ && state_ == State::running) mpi_->lose_rank();
   if (mpi_ && !rank.began_mpi && state_ == State::running) tell_hub({Message::Kind::fence_broken});
@@ -435,14 +446,9 @@ void Machine::on_mpi_beginning(MpiProtocol protocol, Rank rank) {
 }
 
 void Machine::check_mpi_can_begin() {
-  const auto absent = std::ranges::find_if(
-      ranks_, [](const RankProcess& rank) { return rank.over && !rank.began_mpi; });
   const bool awaited = std::ranges::any_of(
       ranks_, [](const RankProcess& rank) { return !rank.over && rank.began_mpi; });
-  if (absent == ranks_.end() || !awaited) return;
-  fail({.reason =
-            fmt::format("rank {} on machine {} ended before MPI_Init, where others wait for it",
-                        absent->rank.value, place_.id.value)});
+  if (awaited && !why_mpi_cannot_begin_.empty()) fail({.reason = why_mpi_cannot_begin_});
 }
 
 void Machine::signal_ranks(int number) const {

@@ -191,6 +191,7 @@ class Machine {
   State state_ = State::running;
   std::set<std::string> named_;  ///< The failures that it has carried on after.
   std::string cause_of_stop_;
+  std::string why_mpi_cannot_begin_;  ///< Empty until a rank, anywhere, has ended without it.
   int interruption_ = 0;  ///< The status, if a signal came before any other cause to stop.
   bool interrupted_ = false;
   bool passes_stop_on_ = false;

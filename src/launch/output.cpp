@@ -96,7 +96,8 @@ void OutputStream::forward(std::string bytes) {
 
 void OutputStream::on_printed(std::uint64_t author, int error) {
   if (error != 0 && error != EPIPE) on_loss_(error);
-  if (error != 0 && author == author_) {
+  // A full disk may have room again, and must not cost the ranks their lives.
+  if ((error == EPIPE || error == ECONNRESET) && author == author_) {
     unfinished_.clear();
     release();
   }

@@ -1,11 +1,15 @@
-# Mpich abort of one rank hangs the job under continue
+# MPICH's abort of one rank hung the job under `continue`
 
 **How it showed.** Under `continue`, an MPICH rank's MPI_Abort(MPI_COMM_SELF) doesn't stop the job. The launcher says "carrying on", and the others wait with no end. With Open MPI the same program stops at once with the abort's code.
 
 **Found by.** The independent test of the operator's tools, by a model.
 
-**Likely cause.** The launcher sees only an exit with the code. A guess: MPICH sends no PMI abort for a communicator of one. Machine::on_rank_ending (src/launch/machine.cpp) then carries on.
+**Cause.** MPICH aborts a communicator of one by a plain exit. The launcher saw a failed rank, and carried on.
 
-**Fix.** None has been tried. The finder's idea: Stop the job when a rank that is connected through PMI exits by itself without `finalize`. Or narrow the sentence, and drop this case.
+**Why the checks missed it.** The tests aborted only `MPI_COMM_WORLD`.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** A rank that speaks PMI, and exits by itself without finalizing, stops the job under any policy. One that a signal kills is carried on after, as before.
+
+**Cost.** Under `continue`, an MPICH rank's own `exit` before `MPI_Finalize` stops the job too, as it looks the same. So does a wrapper that exits for a killed rank.
+
+**Test.** The case of this name.
