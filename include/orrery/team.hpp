@@ -30,11 +30,12 @@ struct TeamPlan {
   /// When spares run out, the team shrinks down to this size. 0 means that it never shrinks.
   int fewest_slots = 0;
   /// How many machines, in different racks, keep each rank's checkpoint. Its own is one of them.
+  /// Where the machines are too few, further processes on them keep the other copies.
   int copies = 3;
   /// The rack of this process's machine, from 0. By default each machine is a rack of its own.
   int rack = -1;
   /// The most that one process keeps of checkpoints, its own and others'. 0 means an equal share
-  /// of half of its machine's memory.
+  /// of half of the memory that its machine and control group allow, within its allocator's limit.
   std::uint64_t checkpoint_bytes = 0;
   /// How long to wait for a generation before giving up.
   Timeout patience = std::chrono::seconds(60);
@@ -43,7 +44,7 @@ struct TeamPlan {
 enum class TeamOutcome : std::uint8_t {
   running,
   finished,         ///< Every rank of one generation has called `finish`.
-  no_progress,      ///< Five generations in a row have ended with no fault and no new checkpoint.
+  no_progress,      ///< The program keeps failing or crashing, with no new checkpoint.
   no_quorum,        ///< This process can't reach a majority. The others may be carrying on.
   checkpoint_lost,  ///< All copies of a part of the last checkpoint are out of reach.
   too_few_members,  ///< Fewer than `fewest_slots` processes can reach each other.
@@ -80,6 +81,8 @@ class Generation {
   /// messages is in flight. It waits until the checkpoint before is confirmed, copies `state`, and
   /// returns. The copies for other machines are made in the background. Fails with `group_broken`
   /// once the generation is revoked, and with `try_again` if `checkpoint_bytes` is too small.
+  /// A rank may then try that step again. If it goes on to a later one, and another rank has saved
+  /// that step, the generation is revoked.
   Result<> save(std::uint64_t step, ConstBytes state);
   /// A step before which no later generation starts. It is `step()`, or one that this generation
   /// has saved, however far the team has come without it.

@@ -28,7 +28,8 @@ endforeach()
 
 add_executable(team_ranks team_ranks.cpp)
 add_executable(team_ranks_in_c team_ranks.c)
-foreach(program team_ranks team_ranks_in_c)
+add_executable(stale_generation stale_generation.c)
+foreach(program team_ranks team_ranks_in_c stale_generation)
   target_link_libraries(${program} PRIVATE orrery fmt::fmt-header-only)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
@@ -36,9 +37,10 @@ endforeach()
 orrery_tests(team orrery orrery_team_protocol test_commands)
 target_compile_definitions(team_test PRIVATE SOURCES="${PROJECT_SOURCE_DIR}"
                                              TEAM_RANKS="$<TARGET_FILE:team_ranks>"
-                                             TEAM_RANKS_IN_C="$<TARGET_FILE:team_ranks_in_c>")
+                                             TEAM_RANKS_IN_C="$<TARGET_FILE:team_ranks_in_c>"
+                                             STALE_GENERATION="$<TARGET_FILE:stale_generation>")
 # The library does not export this.
 target_sources(team_test PRIVATE ${PROJECT_SOURCE_DIR}/src/team/default_budget.cpp)
-add_dependencies(team_test team_ranks team_ranks_in_c)
+add_dependencies(team_test team_ranks team_ranks_in_c stale_generation)
 # g++ 12 warns falsely inside <regex> under the address sanitizer.
 target_compile_options(team_test PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)

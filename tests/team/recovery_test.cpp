@@ -282,6 +282,33 @@ TEST_F(Recovery, AFullBudgetIsAClearErrorAndLosesNothing) {
   EXPECT_GE(finish().step, 10);
 }
 
+TEST_F(Recovery, ASaveMustFitTheBudgetsOfItsHolders) {
+  start("--machines 3 --spare-machines 1", {"budget=1000", "budget_only_at=2"});
+  finish(1);
+  EXPECT_THAT(job_->output(), HasSubstr("the plan has 1000 at rank 2 of the job"));
+}
+
+TEST_F(Recovery, AHolderWithASmallBudgetGivesWayToASpare) {
+  start("--machines 4 --spare-machines 1", {"budget=1000", "budget_only_at=1"});
+  EXPECT_TRUE(without(1)(finish()));
+}
+
+TEST_F(Recovery, AStaleGenerationAnswersOnlyForItself) {
+  job_.emplace(orrery_run("--machines 3", {STALE_GENERATION}));
+  EXPECT_EQ(job_->wait(), 0);
+  const auto answers = [&](const std::string& question) {
+    Words found = find_all(job_->output(), question + R"(: (\d+))");
+    EXPECT_EQ(found.size(), 3) << question;
+    return found;
+  };
+  EXPECT_THAT(answers("confirmed"), Each(testing::MatchesRegex("[0-5]")));
+  EXPECT_THAT(answers("save is revoked"), Each("1"));
+  EXPECT_THAT(answers("agree is revoked"), Each("1"));
+  EXPECT_THAT(answers("finish is revoked"), Each("1"));
+  EXPECT_THAT(answers("shards after the finish"), Each("1"));
+  EXPECT_THAT(answers("child"), Each("0"));
+}
+
 TEST_F(Recovery, AProgramThatAlwaysFailsIsStopped) {
   start("--machines 3", {"revoke=1"});
   EXPECT_EQ(job_->wait(), 1);

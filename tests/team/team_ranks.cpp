@@ -34,6 +34,10 @@ int rack() {
   return machines > 0 ? std::atoi(std::getenv("ORRERY_MACHINE")) / machines : -1;
 }
 
+std::uint64_t budget() {
+  return number("budget_only_at", rank_in_job()) == rank_in_job() ? number("budget") : 0;
+}
+
 template <typename... Values>
 void say(fmt::format_string<Values...> format, Values&&... values) {
   if (arguments.contains("times")) {
@@ -163,7 +167,7 @@ int main(int count, char** words) {
                           .fewest_slots = number("fewest"),
                           .copies = number("copies", 3),
                           .rack = rack(),
-                          .checkpoint_bytes = static_cast<std::uint64_t>(number("budget")),
+                          .checkpoint_bytes = budget(),
                           .patience = number("patience", 60) * 1s});
   if (!team) {
     say("{}", team.error().message());

@@ -1,11 +1,15 @@
-# Ctrl z at one launcher hangs a finished job
+# Ctrl-Z at one launcher hung a finished job
 
 **How it showed.** One of three real machines gets Ctrl-Z. The team goes on without it and finishes, but the two other launchers never exit while it stays suspended, and say nothing. If the same machine is paused whole instead, they exit with 0 after 15 s.
 
 **Found by.** The independent test of the launcher, by a model.
 
-**Likely cause.** src/launch/machine.cpp: `suspend` stops the ranks, the agent and the job's clock, but the uplink goes on pulsing. So the hub takes the machine neither for gone nor for finished, and gives no verdict. The timer that would end its stragglers is on the clock that stands still.
+**Cause.** A suspended launcher keeps its link to the hub alive, so the hub gave no verdict, and the others waited for one.
 
-**Fix.** None has been tried. The finder's idea: Let a suspended real machine's link fall silent, or have it tell the hub, which then counts it as gone after 15 s.
+**Why the checks missed it.** The tests of Ctrl-Z had no team.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** Under `recover`, a launcher waits for the hub only briefly once the agents have ended the job. They now know all that decides its status.
+
+**Cost.** None.
+
+**Test.** The case of this name.

@@ -1,11 +1,15 @@
-# Forked child hangs when it destroys a team
+# A forked child hung when it destroyed a team
 
 **How it showed.** A rank of a team forks. The child uses no handle, and returns from main. It never ends, so a parent that waits for it hangs too.
 
 **Found by.** The independent test of teams, by a model.
 
-**Likely cause.** ~Generation and ~Team (src/team/team.cpp) call Driver::revoke and Driver::stop, which know nothing of forks. They take a mutex and signal a condition that the team's thread was using, join that thread, and destroy the condition, though the thread does not exist in the child.
+**Cause.** The destructors took the driver's mutex, joined its thread and destroyed conditions on which that was waiting. A child has no such thread.
 
-**Fix.** None has been tried. The finder's idea: Give the Driver a ForkGuard, and leave it alone and undestroyed in a child, as Session::disown does. orrery_team_free and orrery_generation_free go the same way.
+**Why the checks missed it.** The tests of forks had no team.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** The driver has a `ForkGuard`. A child neither calls nor destroys it, nor what a generation holds.
+
+**Cost.** None.
+
+**Test.** The case of this name, and `Recovery.AStaleGenerationAnswersOnlyForItself`, which is in C.

@@ -1,11 +1,15 @@
-# Frozen machine hangs a finished job
+# A frozen machine hung a finished job
 
 **How it showed.** In a job on one host under `recover`, all processes of one machine are frozen and stay so. The team carries on with a spare and finishes, and every other process exits. `orrery run` then waits for ever, and says nothing.
 
 **Found by.** The independent test of teams, by a model.
 
-**Likely cause.** Only a machine's own process ends its stragglers (src/launch/machine_team.cpp, on_team_finished). Coordinator::run waits for every `orrery-machine`, and wakes or kills one only in on_stop.
+**Cause.** Only a machine's own process ended its stragglers, and the coordinator waited for that process.
 
-**Fix.** None has been tried. The finder's idea: Once the hub has heard `team_finished`, let the coordinator continue or kill a machine that is stopped, as on_stop does.
+**Why the checks missed it.** The tests froze a machine's agent and ranks, but not its launcher.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** The coordinator [continues stopped processes](stopped-rank-hangs-a-job-that-gave-up.md) once the team has ended. A kill would also hit ranks that have heard of the finish, and are at their last work.
+
+**Cost.** None. A machine that a control group's freezer holds is not woken by this.
+
+**Test.** The case of this name.

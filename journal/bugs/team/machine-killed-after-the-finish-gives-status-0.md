@@ -1,11 +1,15 @@
-# Machine killed after the finish gives status 0
+# A machine that was killed after the finish gave the status 0
 
 **How it showed.** Every rank has heard that the team has finished, and works on. One machine is then killed whole. Its rank's last work is never done, and the job exits with 0. If only that rank is killed, the job exits with 137.
 
 **Found by.** The independent test of teams, by a model.
 
-**Likely cause.** src/launch/coordinator.cpp, Coordinator::status, excuses a killed machine if the team has finished, whichever came first. With a launcher on each machine, Machine::team_failure likewise ignores "machine N is gone".
+**Cause.** A lost machine was excused if the team had finished, whichever had come first.
 
-**Fix.** None has been tried. The finder's idea: Have the hub note which machines have said `team_finished` for ranks of their own. The loss of such a machine before its `finished` is a failure.
+**Why the checks missed it.** The tests killed only a rank after the finish, and a machine only before it.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** Each launcher tells the hub whether it has ranks that have heard of the finish and still run. If it ends or is lost in that state, the job fails with the status 1. A machine that dies in the moment between its rank's hearing and its launcher's telling is still excused.
+
+**Cost.** A real machine that is cut off for 15 s while such ranks run fails the job, though they may end well. Nobody else can know.
+
+**Test.** The case of this name.

@@ -1,11 +1,15 @@
-# Operator overflows the stack of the teams thread
+# An operator overflowed the stack of the team's thread
 
 **How it showed.** A reduction's own operator has 320 KB of locals, and works in a Job. In a Team the rank dies of SIGSEGV within a few steps, because the operator also runs on the thread "orrery-team", whose stack has 256 KB. The frame is longer than the guard page, so it could overwrite other memory instead.
 
 **Found by.** The independent test of a user's particle code, by a model.
 
-**Likely cause.** Driver::start (src/team/driver.cpp) takes QuietThread's default stack. ViewEndpoint::poll tests and posts the shards' transfers on the application's endpoint, and those calls run ProgressEngine::advance_due_tasks. A debugger shows the operator on that thread, under Executor::take.
+**Cause.** Whichever thread calls on an endpoint may advance its collectives. The team's threads do call on a generation's, and had stacks of 256 KB.
 
-**Fix.** None has been tried. The finder's idea: Keep the library's small threads from advancing tasks, and have them call the progress thread. That also keeps a long step of a collective from running under the Driver's mutex. Or give them 1 MB. "orrery-leaver" (JobHost::retire) has the same stack, and waits on that endpoint too.
+**Why the checks missed it.** No test of a team had an operator of its own.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** Both kinds of thread have 1 MB beyond their own needs. Keeping them from advancing collectives would also keep a slow operator from holding up the team's protocol. That would add a check to the path of every short collective, and was not built.
+
+**Cost.** 1 MB of address space for each such thread.
+
+**Test.** The case of this name.

@@ -1,11 +1,15 @@
-# Rank that always crashes is recovered for ever
+# A rank that always crashed was recovered for ever
 
 **How it showed.** Under `recover`, a program that fails an assertion in one step never ends. The team goes back to its checkpoint, reaches that step, loses that rank, and goes back again, until somebody stops the job. It needs only that the step lies over 3 s past the checkpoint, which is eight of Larkspur's steps. A crash, a kill for lack of memory and an uncaught `value()` are such failures too.
 
 **Found by.** The independent test of a user's particle code, by a model.
 
-**Likely cause.** The count for `no_progress` (src/team/protocol) leaves out generations that lost a member. The only other bound, --restarts-per-minute, is a rate, which a round of over 3 s never reaches. This follows from the documents and the job's output.
+**Cause.** Only generations without a fault counted towards `no_progress`, and a crash is a fault. The launcher's limit is a rate, which a slow round never reaches.
 
-**Fix.** None has been tried. The finder's idea: Also count the generations that start from one checkpoint and lose a rank to its own exit or signal, and give up after about ten. Or give the launcher a limit on the restarts since the last confirmed checkpoint. `--on-failure restart` has only the rate too.
+**Why the checks missed it.** The test of a failing program revoked its generation, and didn't die.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** A view counts how often, since its base was saved, the successor of a rank that lost its slot has been admitted. At ten the team ends with `no_progress`, and says why. Cuts and pauses bring no successor, so they don't count. A limit in the launcher was the other option, but the crash moves on to each spare in turn, so the time would grow with their number.
+
+**Cost.** Ten kills of working ranks with no checkpoint between them end a team, whatever their cause. A kill for lack of memory can't be told from any other.
+
+**Test.** The case of this name.

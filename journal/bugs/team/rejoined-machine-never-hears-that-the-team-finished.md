@@ -1,11 +1,15 @@
-# Rejoined machine never hears that the team finished
+# A rejoined machine never heard that the team had finished
 
 **How it showed.** A real machine dies some seconds before its job ends. The team finishes without it, and it comes back with --rejoin while the other launchers still wait for it. Nobody tells it that the team has finished. Its ranks wait out their whole patience, which holds up every launcher, and then report "no quorum". Its launcher says "the job has ended before any team has finished" and exits with 1, while the others exit with 0.
 
 **Found by.** The independent test of teams, by a model.
 
-**Likely cause.** src/launch/machine_team.cpp: a launcher hears of the end only from its own ranks or through the hub. One that has rejoined has no hub, and after the loss of machine 0 none has. There, a machine whose ranks are all dead gives the wrong status too, and one whose ranks are stopped hangs the job.
+**Cause.** A launcher heard of the finish only from its own ranks or from the hub, and one that has rejoined has no hub.
 
-**Fix.** None has been tried. The finder's idea: Let the agents carry `team_finished`, as they do the order to stop.
+**Why the checks missed it.** The tests ended their teams with machine 0 alive, and with no rejoin near the end.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** Heartbeats carry the team's fate too, and each agent tells its launcher.
+
+**Cost.** Six bits of the heartbeat, and a new packet between an agent and its launcher.
+
+**Test.** The case of this name.

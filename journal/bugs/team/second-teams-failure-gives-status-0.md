@@ -1,11 +1,15 @@
-# Second teams failure gives status 0
+# A second team's failure gave the status 0
 
 **How it showed.** Under `recover`, each rank's script runs two programs with teams, one after the other. The first finishes, and ends by `exit`. The second joins, never gets a generation, and gives up. Every rank exits with 1 and the second phase is never done, but the job exits with 0.
 
 **Found by.** The independent test of the launcher, by a model.
 
-**Likely cause.** src/launch/machine_team.cpp: the note `gave_up` overwrites `finished` in `team_ending`, which makes the rank expendable again, while `team_has_finished_` stays. The second team has no quorum because all its processes count as restarted.
+**Cause.** A rank's note that it had given up replaced its earlier one that a team had finished, which made its failure none of the job's.
 
-**Fix.** None has been tried. The finder's idea: Never take back a rank's `finished`.
+**Why the checks missed it.** No test ran two teams in a job.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** A rank keeps the greatest fate that it has told of.
+
+**Cost.** None.
+
+**Test.** The case of this name.
