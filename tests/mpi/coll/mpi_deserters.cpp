@@ -7,7 +7,7 @@
 
 #include "mpi/pml/program.hpp"
 
-#if MPI_VERSION < 4
+#if OMPI_MAJOR_VERSION < 5
 #include <mpi-ext.h>
 #define PERSISTENT(Name) MPIX_##Name##_init
 #else
