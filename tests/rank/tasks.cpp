@@ -1,8 +1,9 @@
 // Composite requests, in a job of one rank that sends to itself.
 #include <gtest/gtest.h>
 
-#include "rank/api/handles.hpp"
-#include "rank/session/session.hpp"
+#include <future>
+
+#include "rank/collective/group_state.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -65,6 +66,19 @@ TEST_F(Tasks, FinishWhileTheApplicationMakesNoCall) {
   EXPECT_EQ(relay.releases, 0);
   request = {};
   EXPECT_EQ(relay.releases, 1);
+}
+
+TEST_F(Tasks, StepsNeverWaitForAChangeOfMembers) {
+  const Group group = job().world().subgroup(Context{1}, std::array{Rank{0}}).value();
+  GroupState& state = Handles::group_state(group);
+  // As if the members had been named under another agent.
+  state.intent(Operation::probe, Rank{0}).members->epoch = Epoch{1};
+  std::unique_lock changing(state.session().membership_mutex());
+  auto step =
+      std::async(std::launch::async, [&] { return state.receive_step(Rank{0}, Tag{}, {}); });
+  EXPECT_EQ(step.wait_for(20s), std::future_status::ready);
+  changing.unlock();
+  EXPECT_TRUE(step.get().refused());
 }
 
 TEST_F(Tasks, FinishWhileItWaits) {

@@ -16,7 +16,8 @@ bool GroupMemory::wants_segment() {
 bool GroupMemory::is_readable_by_all() {
   return std::ranges::count_if(group_.topology().beside(), [&](int member) {
            return Rank{member} != group_.self() &&
-                  !group_.session().shares_pool_with(group_.intent(Operation::send, Rank{member}));
+                  !group_.session().shares_pool_with(
+                      group_.step_intent(Operation::send, Rank{member}));
          }) == 0;
 }
 
@@ -39,7 +40,7 @@ void GroupMemory::make_segment(std::span<const collective::RegionPlace> places) 
     const Segment::Region* region = entry.region;
     auto& pool = entry.pools.emplace_back();
     if (Rank{rank} != group_.self()) {
-      pool = group_.session().pool_of(group_.intent(Operation::receive, Rank{rank}));
+      pool = group_.session().pool_of(group_.step_intent(Operation::receive, Rank{rank}));
       const ByteView bytes = pool ? pool->view(offset, sizeof(Segment::Region)) : ByteView{};
       if (bytes.empty()) return withdraw_region();
       region = reinterpret_cast<const Segment::Region*>(bytes.data());

@@ -353,6 +353,7 @@ std::uint64_t GroupState::blame_to_pass_on() {
 }
 
 void GroupState::begin_collective() {
+  keep_current();
   if (!std::exchange(history_.begun, true) && members_.by_address()) {
     session_->notify(made_in_, wire::EnrollCommand{.change = wire::Enrolment::watch,
                                                    .peer = wire::any_peer,

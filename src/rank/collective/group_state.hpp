@@ -69,6 +69,17 @@ class GroupState {
     return {operation, &members_, peer};
   }
 
+  /// The same for a collective. It must not take the membership mutex, whose holder may be the very
+  /// thread that advances it. So after a change of agent, it is refused.
+  Intent step_intent(Operation operation, Rank peer) {
+    return {.operation = operation,
+            .members = &members_,
+            .peer = peer,
+            .urgent = true,
+            .fingerprint = &history_.fingerprint,
+            .group_made_at = made_at_};
+  }
+
   /// These take any context, and check their other arguments.
   Request send(Context context, Rank to, Tag tag, ByteView data, const SendOptions& options,
                bool synchronous = false);
@@ -128,13 +139,8 @@ class GroupState {
   }
   /// For an operation in that context, which may be the collectives'.
   Intent intent_in(Context context, Operation operation, Rank peer) {
-    Intent made = intent(operation, peer);
-    made.urgent = context.value >= private_contexts;
-    if (made.urgent) {
-      made.fingerprint = &history_.fingerprint;
-      made.group_made_at = made_at_;
-    }
-    return made;
+    return context.value >= private_contexts ? step_intent(operation, peer)
+                                             : intent(operation, peer);
   }
   void look_for_losses();
   /// Whether the agent is told anyway that a loss has broken the group with its present members.

@@ -100,7 +100,7 @@ void RequestSlots::cancel(Slot slot) {
 
 bool RequestSlots::shares_memory_with(int peer) {
   return is_beside(peer) &&
-         group_.session().shares_pool_with(group_.intent(Operation::send, Rank{peer}));
+         group_.session().shares_pool_with(group_.step_intent(Operation::send, Rank{peer}));
 }
 
 collective::SharedBlock RequestSlots::take_block(std::size_t length) {
@@ -118,13 +118,13 @@ void RequestSlots::give_back(const collective::SharedBlock& block) {
 
 bool RequestSlots::read_block(int peer, std::uint64_t offset, std::size_t length,
                               absl::FunctionRef<bool(ByteView)> read) {
-  const auto pool = group_.session().pool_of(group_.intent(Operation::receive, Rank{peer}));
+  const auto pool = group_.session().pool_of(group_.step_intent(Operation::receive, Rank{peer}));
   const ByteView block = pool ? pool->view(offset, length) : ByteView{};
   return !block.empty() && read(block);
 }
 
 void RequestSlots::wake(int peer) {
-  group_.session().wake_neighbour(group_.intent(Operation::send, Rank{peer}));
+  group_.session().wake_neighbour(group_.step_intent(Operation::send, Rank{peer}));
 }
 
 }  // namespace orrery::rank
