@@ -56,5 +56,9 @@ class RunAll(unittest.TestCase):
         self.assertEqual(run_all("true", 'lacks "a tool"'), (0, "cases: 0 passed, 0 failed, 1 skipped"))
         self.assertEqual(run_all("true", "exit 77"), FAILED)
 
+    def test_cleaning_up_signals_no_job_that_has_ended(self):
+        case = 'kill() { [ $# = 1 ] || echo "BROKEN: kill $*"; }\ntrue &\nwhile [ -e /proc/$! ]; do sleep 0.01; done\nheld "so far"'
+        self.assertEqual(run_all("true", case), PASSED)
+
 
 unittest.main()
