@@ -61,7 +61,12 @@ std::set<HostAddress> addresses_of_job() {
 /// No rank knows these ports yet, so whoever has connected is a stranger.
 void shut_ports() {
   const std::vector<Listener> listeners = find_listeners();
-  if (!listeners.empty()) prove_greetings(listeners[0].handler);
+  if (!listeners.empty()) {
+    prove_greetings(listeners[0].handler);
+  } else if (OMPI_MAJOR_VERSION >= 5) {
+    // Its transports start later, and are part of this function's library.
+    prove_greetings(reinterpret_cast<const void*>(opal_progress));
+  }
   for (const auto& [listener, handler] : listeners) {
     admit_only(listener, {});
     for (int stranger = 0; (stranger = ::accept(listener, nullptr, nullptr)) >= 0;)
