@@ -103,13 +103,8 @@ bool Endpoint::collect_finished() {
   // A send that was refused comes after the answer, and its failure tells of that loss.
   if (peers_) end_hopeless_receives();
   if (count > 1) prefetch_pending(std::span{cookies}.first(count));
-  for (const std::uint64_t cookie : std::span{cookies}.first(count)) {
-    if (cookie == write_notice_cookie) [[unlikely]] {
-      take_write_notice();
-    } else {
-      finish(static_cast<PoolIndex>(cookie));
-    }
-  }
+  for (const std::uint64_t cookie : std::span{cookies}.first(count))
+    finish(static_cast<PoolIndex>(cookie));
   return count == batch_length;
 }
 
@@ -128,10 +123,10 @@ void Endpoint::end_hopeless_receives() {
 /// which it is about to find through their contexts.
 void Endpoint::prefetch_pending(std::span<const std::uint64_t> cookies) const {
   for (const std::uint64_t cookie : cookies) {
-    if (cookie < pending_.size()) prefetch(pending_[cookie]);
+    prefetch(pending_[cookie]);
   }
   for (const std::uint64_t cookie : cookies) {
-    if (cookie < pending_.size()) prefetch_line(pending_[cookie].context);
+    prefetch_line(pending_[cookie].context);
   }
 }
 

@@ -65,6 +65,7 @@ Endpoint::~Endpoint() {
     if (is_target(capabilities_)) domain_->release_target();
   }
   deliver_injections();
+  notice_reader_.reset();
   const auto ended = native_->leave();
   if (!ended) warn(ended.error().message());
 }
@@ -125,10 +126,11 @@ int Endpoint::enable() {
   tagged_ = std::move(*group);
   untagged_ = std::move(*untagged);
   (*addresses_)->attach(peers_.emplace(*native_, tagged_));
-  if (!is_target(capabilities_) || !receive_.queue) return 0;
+  if (!is_target(capabilities_)) return 0;
   if (const int refusal = prepare_notices()) return refusal;
-  await_write_notice();
-  return 0;
+  return -notice_reader_
+              .emplace(*domain_, *notices_, *peers_, receive_.queue ? &**receive_.queue : nullptr)
+              .start();
 }
 
 int Endpoint::prepare_notices() {

@@ -12,6 +12,7 @@
 
 #include "provider/address_vector.hpp"
 #include "provider/completion_queue.hpp"
+#include "provider/notice_reader.hpp"
 #include "provider/offer.hpp"
 
 namespace orrery::provider {
@@ -132,8 +133,6 @@ class Endpoint : public Object<fid_ep> {
   // one_sided.cpp
   [[nodiscard]] Remote locate(const Transfer& transfer, Place place) const;
   ssize_t write_with_data(const Transfer& transfer, Remote target, Domain::Lock& held);
-  void await_write_notice();
-  void take_write_notice();
 
   static fi_ops basics;
 
@@ -150,11 +149,11 @@ class Endpoint : public Object<fid_ep> {
   Group tagged_;
   Group untagged_;
   std::optional<Group> notices_;  ///< Of writes with remote data.
+  std::optional<NoticeReader> notice_reader_;
 
   std::vector<Pending> pending_;  ///< A request's cookie is its index here.
   std::vector<PoolIndex> vacant_;
   std::vector<std::unique_ptr<Copy>> spare_copies_;
-  Request write_notice_;
   std::pmr::unsynchronized_pool_resource claim_memory_;
   std::pmr::unordered_map<void*, Claim> claims_{&claim_memory_};
 };
@@ -171,8 +170,5 @@ inline std::uint64_t immediate_of(const Transfer& transfer) {
 inline bool is_synchronous(std::uint64_t flags) {
   return (flags & FI_SEND) != 0 && (flags & FI_MATCH_COMPLETE) != 0;
 }
-
-/// The cookie of the receive that waits for a peer's fi_writedata.
-inline constexpr std::uint64_t write_notice_cookie = no_index;
 
 }  // namespace orrery::provider

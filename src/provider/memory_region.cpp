@@ -30,7 +30,8 @@ MemoryRegion::~MemoryRegion() {
 }
 
 Result<> MemoryRegion::expose_at(const NativeEndpoint& owner) {
-  if (owner == owner_) return {};
+  const Incarnation incarnation = owner->incarnation();
+  if (owner == owner_ && incarnation == incarnation_) return {};
   region_ = {};
   owner_.reset();
   auto exposed = expose(*owner, memory_, access_);
@@ -39,6 +40,7 @@ Result<> MemoryRegion::expose_at(const NativeEndpoint& owner) {
     return tl::unexpected(exposed.error());
   }
   owner_ = owner;
+  incarnation_ = incarnation;
   region_ = std::move(*exposed);
   key = region_.key().value;
   return {};

@@ -22,6 +22,7 @@ class MemoryRegion : public Object<fid_mr> {
   const Bytes memory_;
   const std::uint64_t access_;
   NativeEndpoint owner_;
+  Incarnation incarnation_;  ///< The owner's. Keys die with it.
   Region region_;
 };
 

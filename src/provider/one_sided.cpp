@@ -85,7 +85,8 @@ ssize_t Endpoint::write_with_data(const Transfer& transfer, Remote target, Domai
   held.unlock();
   const auto notify = [&](const Completion&) {
     return notices_
-        ->send(target.owner, Tag{transfer.buffer.size()}, {}, {.immediate = immediate_of(transfer)})
+        ->send_synchronous(target.owner, Tag{transfer.buffer.size()}, {},
+                           {.immediate = immediate_of(transfer)})
         .wait();
   };
   const auto written = tagged_.write(target, {transfer.buffer}).wait().and_then(notify);
@@ -93,22 +94,6 @@ ssize_t Endpoint::write_with_data(const Transfer& transfer, Remote target, Domai
   if (!written && written.error().cause == Cause::try_again) return -FI_EAGAIN;
   report(transfer, written);
   return 0;
-}
-
-void Endpoint::await_write_notice() {
-  write_notice_ = notices_->receive(any_source, any_tag, {});
-  write_notice_.announce(write_notice_cookie);
-}
-
-void Endpoint::take_write_notice() {
-  const Result<Completion> notice = write_notice_.wait();
-  if (notice) {
-    receive_.queue.value()->push({.entry = {.flags = FI_RMA | FI_REMOTE_WRITE | FI_REMOTE_CQ_DATA,
-                                            .len = notice->tag.value,
-                                            .data = static_cast<RemoteData>(notice->immediate)},
-                                  .source = peers_->position_of(notice->peer)});
-  }
-  if (notice || peers_->acknowledge_silently(notice.error())) await_write_notice();
 }
 
 }  // namespace orrery::provider

@@ -11,7 +11,7 @@ namespace orrery::provider {
 namespace {
 
 /// After the other losses it is this endpoint that no peer can reach again, so that a wildcard
-/// receive would wait for ever. Those are never acknowledged.
+/// receive would wait for ever. Those fail the program's wildcards for good.
 bool is_loss_of_peer(Cause cause) {
   return cause == Cause::peer_died || cause == Cause::peer_stopped ||
          cause == Cause::peer_unreachable || cause == Cause::peer_returned;
@@ -168,22 +168,30 @@ void Peers::acknowledge(const Error& failure, bool wildcard) {
 }
 
 /// A loss that is acknowledged already has been reported by some call since that wildcard failed.
-bool Peers::acknowledge_silently(const Error& failure) {
-  if (!is_loss_of_peer(failure.cause)) return false;
+void Peers::acknowledge_silently(const Error& failure) {
   take_events();
+  if (!is_loss_of_peer(failure.cause)) {
+    std::erase_if(own_losses_, [&](const PeerEvent& loss) {
+      const Rank rank = group_.rank_of(loss);
+      if (rank == no_rank && rank != failure.peer) return false;
+      lasting_loss_ = Error{.operation = failure.operation, .cause = loss.cause, .peer = rank};
+      endpoint_.give_up(loss);
+      return true;
+    });
+    return;
+  }
   for (const PeerEvent& loss : std::exchange(unacknowledged_, {})) {
     endpoint_.give_up(loss);
     const Rank rank = group_.rank_of(loss);
     if (rank == no_rank && rank != failure.peer) continue;
     untold_.push_back({.operation = failure.operation, .cause = loss.cause, .peer = rank});
   }
-  return true;
 }
 
 void Peers::take(const PeerEvent& event) {
   if (event.change != PeerChange::lost) return take_return(event);
   if (!mark_lost(event)) lost_strangers_.push_back(event);
-  if (is_loss_of_peer(event.cause)) unacknowledged_.push_back(event);
+  (is_loss_of_peer(event.cause) ? unacknowledged_ : own_losses_).push_back(event);
 }
 
 void Peers::take_return(const PeerEvent& event) {
@@ -196,6 +204,7 @@ void Peers::take_return(const PeerEvent& event) {
   const auto is_of_it = [&](const PeerEvent& earlier) { return earlier.peer == event.peer; };
   std::erase_if(lost_strangers_, is_of_it);
   std::erase_if(unacknowledged_, is_of_it);
+  std::erase_if(own_losses_, is_of_it);
   std::erase_if(resumed_strangers_, is_of_it);
   resumed_strangers_.push_back(event);
 }

@@ -78,12 +78,12 @@ class Peers {
   /// For a failure that the application is told of. A wildcard's stands for all losses so far, and
   /// any other only for that of the peer which it names.
   void acknowledge(const Error& failure, bool wildcard);
-  /// For a wildcard of the provider's own, of which the application hears nothing. Returns whether
-  /// it failed for a peer's loss.
-  bool acknowledge_silently(const Error& failure);
+  /// For a wildcard of the provider's own, of which the application hears nothing.
+  void acknowledge_silently(const Error& failure);
   /// A loss that was acknowledged like that, and that no call has reported since. The next
   /// wildcard must fail with it.
   [[nodiscard]] const Error* untold_loss() const {
+    if (lasting_loss_) return &*lasting_loss_;
     return untold_.empty() ? nullptr : &untold_.front();
   }
 
@@ -122,6 +122,8 @@ class Peers {
   int settled_members_ = 0;  ///< The later ranks are being inserted, and nothing has named them.
   std::vector<PeerEvent> unacknowledged_;
   std::vector<Error> untold_;
+  std::vector<PeerEvent> own_losses_;      ///< Those by this endpoint's fault, if unacknowledged.
+  std::optional<Error> lasting_loss_;      ///< One of those that was acknowledged silently.
   std::vector<PeerEvent> lost_strangers_;  ///< They may yet be inserted.
   std::vector<PeerEvent> resumed_strangers_;
   std::vector<Question> questions_;

@@ -2,7 +2,7 @@
 
 **How it showed.** `fi_inject` to an endpoint that had been closed returned 0 for ever.
 
-**Found by.** An independent test, by a model, as a lead.
+**Found by.** The independent test of the clients and connectors, by a model.
 
 **Cause.** The provider refused an injection only after an event about its peer, and a clean leave has none. The library tells of such a loss in a flush, which the provider never made.
 
@@ -12,4 +12,4 @@
 
 **Cost.** One reading of the clock for each injection. It was not measured.
 
-**Test.** `Departure.IsToldToAPeerThatOnlyInjects`.
+**Test.** The case of this name, and `Departure.IsToldToAPeerThatOnlyInjects`.
