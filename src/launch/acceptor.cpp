@@ -10,10 +10,11 @@ bool spells_loopback(std::string_view text) {
 }  // namespace
 
 Outcome<Descriptor> open_meeting_point(const JobPlan& plan) {
-  if (!os::is_loopback(*plan.contact) || spells_loopback(plan.options.meet)) {
-    return os::listen_at(*plan.contact);
-  }
-  return os::resolve(fmt::format("0.0.0.0:{}", plan.contact->port)).and_then(os::listen_at);
+  const wire::NetworkAddress& first = plan.contacts.front();
+  if (!os::is_loopback(first) || spells_loopback(plan.options.meet)) return os::listen_at(first);
+  // This serves both families, but not every kernel has IPv6.
+  if (auto listener = os::listen_at({.port = first.port})) return listener;
+  return os::resolve(fmt::format("0.0.0.0:{}", first.port)).and_then(os::listen_at);
 }
 
 Acceptor::Acceptor(EventLoop& loop, Descriptor listener, const Secret& secret, Admit admit)

@@ -90,10 +90,10 @@ Outcome<> choose_secret(JobPlan& plan) {
 Outcome<> find_addresses(JobPlan& plan) {
   if (plan.on_one_host()) return {};
   const std::string& text = plan.rejoins() ? plan.options.rejoin : plan.options.meet;
-  const auto contact = os::resolve(text);
-  if (!contact) return tl::unexpected(contact.error());
-  if (contact->port == 0) return failure("'{}' needs a port, as in HOST:PORT", text);
-  plan.contact = *contact;
+  const auto contacts = os::resolve_all(text);
+  if (!contacts) return tl::unexpected(contacts.error());
+  if (contacts->front().port == 0) return failure("'{}' needs a port, as in HOST:PORT", text);
+  plan.contacts = *contacts;
   if (plan.options.listen.empty()) return {};
   return bootstrap::parse_listen_address(plan.options.listen).map([&](const auto& address) {
     plan.listen = address;

@@ -49,7 +49,7 @@ struct JobPlan {
   SharedSettings settings;
   bool is_traced = false;
   std::vector<LocalMachine> local_machines;
-  std::optional<wire::NetworkAddress> contact;  ///< From `meet` or `rejoin`.
+  std::vector<wire::NetworkAddress> contacts;  ///< The addresses of `meet` or `rejoin`.
   std::optional<wire::NetworkAddress> listen;
   /// For the files of PMIx and Open MPI. Empty if the job has no PMIx server.
   std::filesystem::path folder;

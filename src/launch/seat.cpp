@@ -23,19 +23,23 @@ tl::unexpected<Failure> failed(std::string reason) {
 /// Keeps dialling while nobody answers, since machines start in any order. Gives up on
 /// somebody who keeps answering wrongly, unless that is an earlier job whose meeting is over.
 Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, Instant deadline) {
-  const std::string address = os::to_string(*plan.contact);
-  std::string reason = fmt::format("nobody answers at {}", address);
+  std::vector<std::string> addresses(plan.contacts.size());
+  std::ranges::transform(plan.contacts, addresses.begin(), os::to_string);
+  std::string reason = fmt::format("nobody answers at {}", fmt::join(addresses, " or "));
+  std::size_t attempts = 0;
   int wrong_answers = 0;
   for (; Clock::now() < deadline; std::this_thread::sleep_for(Uplink::redial_pause)) {
-    auto socket = os::dial(*plan.contact);
+    const std::size_t turn = attempts++ % plan.contacts.size();
+    auto socket = os::dial(plan.contacts[turn]);
     // A socket can connect to itself, when the kernel picks the very port that it dials.
-    if (!socket || os::local_address(*socket) == *plan.contact) continue;
-    const Instant limit = std::min(deadline, Clock::now() + answer_patience);
+    if (!socket || os::local_address(*socket) == plan.contacts[turn]) continue;
+    const Instant limit =
+        std::min(deadline, Clock::now() + answer_patience / std::ssize(plan.contacts));
     auto handshake = os::Handshake::as_dialler(plan.secret, greeting);
     const auto greeted = handshake.complete(*socket, limit);
     if (greeted) return socket;
     if (!handshake.answered_wrongly()) continue;
-    reason = fmt::format("cannot greet {}: {}", address, greeted.error());
+    reason = fmt::format("cannot greet {}: {}", addresses[turn], greeted.error());
     if (!handshake.newcomers_are_refused() && ++wrong_answers == os::tries_against_damage) break;
   }
   return tl::unexpected(reason);

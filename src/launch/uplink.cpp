@@ -22,6 +22,7 @@ wire::Greeting Uplink::first_greeting() {
 Outcome<std::unique_ptr<Uplink>> Uplink::open(const JobPlan& plan, Descriptor socket,
                                               const std::optional<wire::Greeting>& greeting) {
   auto uplink = std::make_unique<Uplink>(plan, greeting);
+  uplink->hub_address_ = os::remote_address(socket);
   uplink->link_.connect(std::move(socket));
   if (const auto& health = uplink->loop_.health(); !health) return tl::unexpected(health.error());
   auto thread = start_thread([self = uplink.get()] { self->run(); });
@@ -99,9 +100,10 @@ void Uplink::keep_connected() {
 }
 
 void Uplink::dial() {
-  auto socket = os::dial(*plan_.contact);
+  const wire::NetworkAddress contact = hub_address_.value_or(plan_.contacts.front());
+  auto socket = os::dial(contact);
   // A socket can connect to itself, when the kernel picks the very port that it dials.
-  if (!socket || os::local_address(*socket) == *plan_.contact) return;
+  if (!socket || os::local_address(*socket) == contact) return;
   ++greeting_->hello.connection;
   const auto added = dials_.insert(
       dials_.end(), {std::move(*socket), os::Handshake::as_dialler(plan_.secret, *greeting_)});

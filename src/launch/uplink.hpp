@@ -64,6 +64,7 @@ class Uplink {
   std::condition_variable arrived_;
   std::deque<std::optional<Message>> heard_;  ///< Until there is a listener.
   Link::Listener listener_;
+  Outcome<wire::NetworkAddress> hub_address_;  ///< The one of its name's that has answered.
   std::thread thread_;
 };
 

@@ -24,7 +24,14 @@ void Datagrams::send(const wire::NetworkAddress& address, ByteView datagram) con
                        .msg_namelen = target.length(),
                        .msg_iov = parts.data(),
                        .msg_iovlen = parts.size()};
-  if (::sendmsg(socket_.get(), &message, MSG_DONTWAIT) >= 0 || errno != EAGAIN) return;
+  if (::sendmsg(socket_.get(), &message, MSG_DONTWAIT) >= 0) return;
+  if (errno != EAGAIN) {
+    // A socket that is bound in one family can't send in the other.
+    if (local_address(socket_).map(is_ipv4) == is_ipv4(address)) return;
+    const Descriptor other(::socket(target.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    if (other) ::sendmsg(other.get(), &message, MSG_DONTWAIT);
+    return;
+  }
   // Datagrams for dead hosts take up the socket's room for as long as they wait for ARP.
   if (const Descriptor spare = open_beside(socket_)) ::sendmsg(spare.get(), &message, MSG_DONTWAIT);
 }

@@ -69,6 +69,7 @@ Outcome<Descriptor> bind_at(const wire::NetworkAddress& address, int type) {
   const SocketAddress kernel(address);
   Descriptor socket(::socket(kernel.family(), type | socket_flags, 0));
   if (socket && type == SOCK_STREAM) set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (socket && kernel.family() == AF_INET6) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   if (!socket || ::bind(socket.get(), kernel.get(), kernel.length()) != 0) {
     const int error = errno;
     return system_failure("listen at " + to_string(address), error);
@@ -127,6 +128,10 @@ socklen_t SocketAddress::length() const {
 }
 
 Outcome<wire::NetworkAddress> resolve(std::string_view text) {
+  return resolve_all(text).map([](const auto& addresses) { return addresses.front(); });
+}
+
+Outcome<std::vector<wire::NetworkAddress>> resolve_all(std::string_view text) {
   std::string_view host = text;
   std::uint16_t port = 0;
   const std::size_t colon = text.rfind(':');
@@ -143,10 +148,11 @@ Outcome<wire::NetworkAddress> resolve(std::string_view text) {
   if (const int error = ::getaddrinfo(std::string(host).c_str(), nullptr, &hints, &found)) {
     return failure("cannot find the host '{}': {}", host, ::gai_strerror(error));
   }
-  wire::NetworkAddress address = from_kernel(found->ai_addr);
+  std::vector<wire::NetworkAddress> addresses;
+  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next)
+    addresses.emplace_back(from_kernel(entry->ai_addr)).port = port;
   ::freeaddrinfo(found);
-  address.port = port;
-  return address;
+  return addresses;
 }
 
 std::string to_string(const wire::NetworkAddress& address) {

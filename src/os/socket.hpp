@@ -5,6 +5,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/descriptor.hpp"
 #include "base/time.hpp"
@@ -26,6 +27,8 @@ class SocketAddress {
 
 /// Reads "HOST", "HOST:PORT" or "[IPV6]:PORT", and looks the host up.
 Outcome<wire::NetworkAddress> resolve(std::string_view text);
+/// The same, with all of its addresses. There is at least one.
+Outcome<std::vector<wire::NetworkAddress>> resolve_all(std::string_view text);
 std::string to_string(const wire::NetworkAddress& address);
 bool is_loopback(const wire::NetworkAddress& address);
 bool is_ipv4(const wire::NetworkAddress& address);
