@@ -52,7 +52,7 @@ def plant_in_flushes(planter: Planter, before: RankRules) -> None:
         return next(
             (rank, f["ranks"][0], f["applied"] + 1)
             for f in before.faults
-            if f["must"] and f["dead"] and not f["several"] and f["applied"] < f["healed"]
+            if f["must"] and f["dead"] and f["ranks"] and not f["several"] and f["applied"] < f["healed"]
             for rank in before.ranks
             if not before.unsettled(rank, rank, f["applied"], f["applied"] + S)
         )
