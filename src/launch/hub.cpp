@@ -143,11 +143,18 @@ void Hub::hear_of_team(Member& member, const wire::TeamNews& news) {
   broadcast(Message::of({team_fate_}));
 }
 
-/// The machine will say no more, so its ranks should have ended by themselves.
+/// The machine will say no more, so its ranks should have ended by themselves. But a real one may
+/// only have been cut off for long, and whether it has ended well is then for the agents to say.
 void Hub::check_last_work(Member& member) {
   if (!std::exchange(member.does_last_work, false) || state_ != State::running) return;
+  const wire::MachineId machine = member.join->agent_id.machine;
+  if (!member.local && !member.finished && !member.replaced) {
+    const ByteView body = bytes_of(machine);
+    return broadcast(
+        {.kind = Message::Kind::lost_at_last_work, .body = {body.begin(), body.end()}});
+  }
   note({.reason = fmt::format("machine {} was lost after the team had finished, with ranks at work",
-                              member.join->agent_id.machine.value)});
+                              machine.value)});
 }
 
 /// The job ignores a start that has been replaced. So its ranks are bound to fail, which must

@@ -29,6 +29,7 @@ struct Message {
     rejoined,         ///< To the hub: a later start has taken the place of this MachineId.
     team_news,        ///< To the hub, a machine's TeamNews. From it, the greatest fate among them.
     absent_from_mpi,  ///< A rank has ended before MPI_Init. From the hub: the first such.
+    lost_at_last_work,  ///< From the hub: its link to this MachineId has ended in that state.
   };
 
   Kind kind{};

@@ -89,9 +89,9 @@ void Machine::withdraw_from_team(const std::string& reason) {
 std::optional<Failure> Machine::team_failure() const {
   if (auto failure = verdict_.failure()) return failure;
   if (team_.fate == TeamFate::finished) {
-    // A machine may be lost to this one alone. The hub knows, of those that came to the meeting.
-    const bool hub_knows = (plan_.on_one_host() || verdict_.hub_has_decided()) && !knows_of_rejoin_;
-    if (hub_knows || agent_.team_news().last_work_is_lost == 0) return std::nullopt;
+    if (coordinator_sees_whole_job() || !verdict_.has_lost_last_work(agent_.team_news())) {
+      return std::nullopt;
+    }
     return Failure{.reason = "a machine was lost after the team had finished, with ranks at work"};
   }
   if (has_withdrawn_from_team_) {

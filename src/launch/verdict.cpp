@@ -10,6 +10,10 @@ void Verdict::hear_hub(const Message& message) {
   using enum Message::Kind;
   if (message.status != 0) from_hub_ = message.as_failure();
   if (message.kind == stop) hub_will_speak_ = true;
+  if (message.kind == lost_at_last_work) {
+    ByteView body = message.body;
+    if (const auto machine = take<wire::MachineId>(body)) lost_at_last_work_.insert(*machine);
+  }
   if (message.kind != verdict && message.kind != undecided) return;
   hub_will_speak_ = false;
   hub_has_decided_ = true;
@@ -29,10 +33,22 @@ std::optional<Failure> Verdict::failure() const {
 std::optional<Failure> Verdict::failure_or_doubt() const {
   if (auto known = failure()) return known;
   if (ending_ && ending_->incomplete == 0) return std::nullopt;
-  // The hub speaks only for the starts that came to the meeting.
-  if (hub_saw_success_ && !(ending_ && ending_->rejoined != 0)) return std::nullopt;
+  if (hub_vouches_for_all()) return std::nullopt;
   if (!ending_) return Failure{.reason = "it is not known how the other machines have ended"};
   return Failure{.reason = fmt::format("machine {} is gone", ending_->missing.value)};
+}
+
+bool Verdict::has_lost_last_work(const wire::TeamNews& from_agent) const {
+  // A machine may be lost to this one alone.
+  if (hub_vouches_for_all()) return false;
+  if (from_agent.last_work_is_lost != 0) return true;
+  if (!ending_) return !lost_at_last_work_.empty();
+  return ending_->incomplete != 0 && lost_at_last_work_.contains(ending_->missing);
+}
+
+/// It speaks only for the starts that came to the meeting.
+bool Verdict::hub_vouches_for_all() const {
+  return hub_saw_success_ && !(ending_ && ending_->rejoined != 0);
 }
 
 }  // namespace orrery::launch

@@ -3,6 +3,8 @@
 // rejoined, or one whose hub is gone. Success needs the word of one of the two for every machine.
 #pragma once
 
+#include <set>
+
 #include "launch/link.hpp"
 
 namespace orrery::launch {
@@ -26,11 +28,16 @@ class Verdict {
   [[nodiscard]] std::optional<Failure> failure() const;
   /// That, or the reason why success is not known, or nothing.
   [[nodiscard]] std::optional<Failure> failure_or_doubt() const;
+  /// Whether a machine is gone whose ranks had heard of their team's finish, and still ran.
+  [[nodiscard]] bool has_lost_last_work(const wire::TeamNews& from_agent) const;
 
  private:
+  [[nodiscard]] bool hub_vouches_for_all() const;
+
   std::optional<Failure> own_;
   std::optional<Failure> from_hub_;
   std::optional<wire::JobEnding> ending_;
+  std::set<wire::MachineId> lost_at_last_work_;  ///< To the hub.
   bool hub_will_speak_;
   bool hub_has_decided_ = false;
   bool hub_saw_success_ = false;

@@ -10,6 +10,6 @@
 
 **Fix.** Each launcher tells the hub whether it has ranks that have heard of the finish and still run. If it ends or is lost in that state, the job fails with the status 1. A machine that dies in the moment between its rank's hearing and its launcher's telling is still excused.
 
-**Cost.** A real machine that is cut off for 15 s while such ranks run fails the job, though they may end well. Nobody else can know.
+**Cost.** A real machine that is cut off while such ranks run, and stays so until 15 s after the others have ended, fails the job, though they may end well. Nobody else can know.
 
 **Test.** The case of this name.
