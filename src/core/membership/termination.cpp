@@ -1,6 +1,7 @@
 #include "core/membership/termination.hpp"
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace orrery::core {
 namespace {
@@ -25,6 +26,10 @@ void Termination::hear(Machine& machine, const wire::Heartbeat& heartbeat) {
   machine.said_farewell |= heartbeat.farewell != 0;
   end_heard_ |= heartbeat.finished >= directory_.job_size();
   roll_call_ |= heartbeat.roll_call != 0;
+  // A later start proves that such work is lost, and can't know that by itself.
+  if (const auto work = at_last_work_.find(machine.id); work != at_last_work_.end()) {
+    if (heartbeat.sender.seated_at > work->second) note_status(EXIT_FAILURE);
+  }
   if (heartbeat.team_fate != 0) hear_of_team(machine, heartbeat);
 }
 
@@ -33,11 +38,10 @@ void Termination::hear_of_team(const Machine& machine, const wire::Heartbeat& he
   if (heard > wire::TeamFate::finished) return;
   wire::TeamFate& fate = heartbeat_writer_.tidings.team_fate;
   fate = std::max(fate, heard);
-  const std::pair start(machine.id, heartbeat.sender.seated_at);
   if (heartbeat.does_last_work != 0 && machine.finished == 0) {
-    at_last_work_.insert(start);
+    at_last_work_[machine.id] = heartbeat.sender.seated_at;
   } else {
-    at_last_work_.erase(start);
+    at_last_work_.erase(machine.id);
   }
 }
 

@@ -4,7 +4,7 @@
 //                           +------some are lost or restarted--> calling the roll ---^
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "core/membership/heartbeat_writer.hpp"
 #include "wire/stop_order.hpp"
@@ -68,8 +68,8 @@ class Termination {
   const std::vector<Machine*>& neighbours_;
   std::size_t& finished_ = heartbeat_writer_.tidings.finished;
   bool& roll_call_ = heartbeat_writer_.tidings.roll_call;
-  /// The starts of other machines that do their last work, each with its seat.
-  std::set<std::pair<wire::MachineId, Duration>> at_last_work_;
+  /// The other machines that do their last work, each with the seat of that start.
+  std::map<wire::MachineId, Duration> at_last_work_;
   bool end_heard_ = false;
   bool awaits_roll_ = false;
 };
