@@ -39,36 +39,26 @@ wire::Extent hull_of(std::span<const Copy> copies) {
   return {start, end - start};
 }
 
-Copy::Outcome read_and_write(Copy& copy, const ipc::RankMemory& memory) {
+/// `view` is the agent's own of the word, or null.
+Copy::Outcome read_and_write(Copy& copy, const ipc::RankMemory& memory, std::byte* view) {
   const std::uint64_t address = copy.atomic.word.address;
-  const auto read = [&](ByteSpan into) { return memory.read(address, into); };
-  const auto write = [&](ByteView bytes) { return memory.write(address, bytes); };
-  return copy.atomic.apply(copy.found, read, write) ? Copy::Outcome::done : Copy::Outcome::failed;
-}
-
-/// The processor's own atomics need no lock among agents.
-template <typename Number>
-void update_in_place(Copy& copy, Number& word) {
-  Number old = std::atomic_ref(word).load();
   const auto read = [&](ByteSpan into) {
-    copy_bytes(into.data(), bytes_of(old));
+    if (view == nullptr) return memory.read(address, into);
+    copy_bytes(into.data(), {view, into.size()});
     return true;
   };
   const auto write = [&](ByteView bytes) {
-    return std::atomic_ref(word).compare_exchange_strong(old, *take<Number>(bytes));
+    if (view == nullptr) return memory.write(address, bytes);
+    copy_bytes(view, bytes);
+    return true;
   };
-  while (!copy.atomic.apply(copy.found, read, write)) continue;
+  return copy.atomic.apply(copy.found, read, write) ? Copy::Outcome::done : Copy::Outcome::failed;
 }
 
 }  // namespace
 
 void CopyExecutor::execute(std::span<Copy> copies, const ipc::RankMemory& memory) {
-  const wire::Extent hull = hull_of(copies);
-  if (std::byte* view = memory.shared_by_query(hull)) {
-    for (Copy& copy : copies)
-      copy.outcome = copy_directly(copy, memory, view + (copy.address - hull.address));
-    return;
-  }
+  if (execute_in_arena(copies, memory)) return;
   int retries = retries_per_batch;
   for (auto next = copies.begin(); next != copies.end();) {
     if (next->kind == Copy::Kind::update) {
@@ -85,6 +75,20 @@ void CopyExecutor::execute(std::span<Copy> copies, const ipc::RankMemory& memory
     std::ignore = memory.is_gone();
 }
 
+bool CopyExecutor::execute_in_arena(std::span<Copy> copies, const ipc::RankMemory& memory) {
+  const wire::Extent hull = hull_of(copies);
+  std::byte* view = memory.shared_by_query(hull);
+  if (view == nullptr) return false;
+  const auto copy_all = [&] {
+    for (Copy& copy : copies)
+      copy.outcome = copy_directly(copy, memory, view + (copy.address - hull.address));
+    return Copy::Outcome::done;
+  };
+  const bool has_atomics = std::ranges::count(copies, Copy::Kind::update, &Copy::kind) > 0;
+  return (has_atomics ? WordLocks::with_lock_in_process(memory, hull, copy_all) : copy_all()) ==
+         Copy::Outcome::done;
+}
+
 Copy::Outcome CopyExecutor::copy_directly(Copy& copy, const ipc::RankMemory& memory,
                                           std::byte* view) {
   switch (copy.kind) {
@@ -98,7 +102,7 @@ Copy::Outcome CopyExecutor::copy_directly(Copy& copy, const ipc::RankMemory& mem
 Copy::Outcome CopyExecutor::update_patiently(Copy& copy, const ipc::RankMemory& memory,
                                              int& retries) {
   for (;; --retries, std::this_thread::sleep_for(retry_interval)) {
-    const Copy::Outcome outcome = update(copy, memory, memory.shared_by_query(copy.atomic.word));
+    const Copy::Outcome outcome = update(copy, memory, nullptr);
     if (outcome != Copy::Outcome::busy || retries == 0) return outcome;
   }
 }
@@ -109,16 +113,10 @@ Copy::Outcome CopyExecutor::update(Copy& copy, const ipc::RankMemory& memory, st
       copy.atomic.word.address / sizeof(std::uint64_t) * sizeof(std::uint64_t);
   const ipc::FilePlace place =
       view != nullptr ? ipc::FilePlace{memory.arena_file()} : memory.ask_for_place(word);
-  Copy::Outcome outcome = Copy::Outcome::done;
-  if (!begin_update({&memory, word, place.inode, memory.process()})) {
-    outcome = Copy::Outcome::busy;
-  } else if (view == nullptr) {
-    outcome = locks_.with_lock(memory, word, place, [&] { return read_and_write(copy, memory); });
-  } else if (copy.atomic.word.length == sizeof(std::uint32_t)) {
-    update_in_place(copy, *reinterpret_cast<std::uint32_t*>(view));
-  } else {
-    update_in_place(copy, *reinterpret_cast<std::uint64_t*>(view));
-  }
+  const auto apply = [&] { return read_and_write(copy, memory, view); };
+  Copy::Outcome outcome = Copy::Outcome::busy;
+  if (begin_update({&memory, word, place.inode, memory.process()}))
+    outcome = view != nullptr ? apply() : locks_.with_lock(memory, word, place, apply);
   end_update(memory);
   return outcome;
 }

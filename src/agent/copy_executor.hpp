@@ -22,7 +22,7 @@ class CopyExecutor {
   void execute(std::span<core::Copy> copies, const ipc::RankMemory& memory);
 
  private:
-  /// Outside the arena an atomic is a read and then a write. So it must not overlap another on the
+  /// An atomic is a read and then a write. So it must not overlap another on the
   /// same memory, which two ranks may both have mapped.
   struct Word {
     const ipc::RankMemory* memory;
@@ -31,7 +31,10 @@ class CopyExecutor {
     pid_t process;
   };
 
-  /// `view` is the agent's own of the copy's memory.
+  /// False, with nothing done, unless all lie in the arena and no other agent has locked a word
+  /// there.
+  bool execute_in_arena(std::span<core::Copy> copies, const ipc::RankMemory& memory);
+  /// `view` is the agent's own of the copy's memory, which the caller has locked for an atomic.
   core::Copy::Outcome copy_directly(core::Copy& copy, const ipc::RankMemory& memory,
                                     std::byte* view);
   /// The same, but `view` may be null.

@@ -68,14 +68,25 @@ Descriptor open_for_locks(const std::string& path) {
 }  // namespace
 
 WordLocks::~WordLocks() {
-  if (openings_.empty()) return;
+  if (openings_.empty() || path_.empty()) return;
   openings_.resize(1);
   if (::flock(openings_.front().get(), LOCK_EX | LOCK_NB) == 0) ::unlink(path_.c_str());
 }
 
 /// All agents of one process have an opening of its /proc/PID/mem, whose offsets are addresses.
+WordLocks::Outcome WordLocks::with_lock_in_process(const ipc::RankMemory& memory,
+                                                   wire::Extent stretch,
+                                                   absl::FunctionRef<Outcome()> update) {
+  if (!memory.memory_file()) return update();
+  return with_range(memory.memory_file(),
+                    {static_cast<off_t>(stretch.address), static_cast<off_t>(stretch.length)},
+                    update);
+}
+
 WordLocks::Outcome WordLocks::with_lock(const ipc::RankMemory& memory, std::uint64_t word,
                                         ipc::FilePlace place, absl::FunctionRef<Outcome()> update) {
+  // The rank may have mapped a page of its arena a second time.
+  if (place.inode == memory.arena_file()) word = memory.arena_address() + place.offset;
   const auto among_processes = [&] {
     if (place.inode == ipc::MemoryMap::unknown_file) {
       // The whole band is nearly always free, and is far quicker to lock than the word to look up.
@@ -88,8 +99,7 @@ WordLocks::Outcome WordLocks::with_lock(const ipc::RankMemory& memory, std::uint
         place.inode == ipc::MemoryMap::no_file || memory.shared({word, word_bytes}) != nullptr;
     return is_own ? update() : with_lock_of_file(place, update);
   };
-  if (!memory.memory_file()) return among_processes();
-  return with_range(memory.memory_file(), {static_cast<off_t>(word), word_bytes}, among_processes);
+  return with_lock_in_process(memory, {word, word_bytes}, among_processes);
 }
 
 WordLocks::Outcome WordLocks::with_lock_of_file(ipc::FilePlace place,
@@ -111,7 +121,9 @@ Descriptor WordLocks::borrow_file() {
   }
   std::string path = path_.empty() ? choose_path() : path_;
   Descriptor file = open_for_locks(path);
-  if (file) path_ = std::move(path);
+  // A device takes locks too. It comes second, since any user could keep them all taken.
+  if (!file) return Descriptor(path_.empty() ? ::open("/dev/zero", O_RDWR | O_CLOEXEC) : -1);
+  path_ = std::move(path);
   return file;
 }
 

@@ -10,11 +10,12 @@
 
 namespace orrery::agent {
 
-/// An atomic on memory that the agent doesn't map is a read and then a write. Another agent of the
+/// An atomic is a read and then a write. Another agent of the
 /// host may reach the same word, if one process has two agents or processes share a mapping.
 ///
 /// The locks are the kernel's, on ranges of files, so they end with their agent. Each stands for
-/// one word, so a paused agent holds up only the atomics that would race with its own.
+/// memory of one process or file, so a paused agent holds up only atomics on the memory that it is
+/// updating.
 ///
 /// Any thread may call.
 class WordLocks {
@@ -31,6 +32,9 @@ class WordLocks {
   /// calling it, gives `busy` if they are taken, and `failed` if a shared word can't be locked.
   Outcome with_lock(const ipc::RankMemory& memory, std::uint64_t word, ipc::FilePlace place,
                     absl::FunctionRef<Outcome()> update);
+  /// The same for any stretch of memory that no other process shares.
+  static Outcome with_lock_in_process(const ipc::RankMemory& memory, wire::Extent stretch,
+                                      absl::FunctionRef<Outcome()> update);
 
  private:
   Outcome with_lock_of_file(ipc::FilePlace place, absl::FunctionRef<Outcome()> update);

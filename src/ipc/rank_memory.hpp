@@ -92,6 +92,7 @@ class RankMemory {
   }
   /// The inode of memory that is `shared`.
   [[nodiscard]] std::uint64_t arena_file() const { return parts_.arena_file.inode; }
+  [[nodiscard]] std::uint64_t arena_address() const { return parts_.arena_file.address; }
   /// False only if that byte can't be one whose place in another process has the inode `file`.
   [[nodiscard]] bool may_share(std::uint64_t address, std::uint64_t file) const;
 
