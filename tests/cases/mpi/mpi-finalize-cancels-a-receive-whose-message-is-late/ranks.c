@@ -1,5 +1,5 @@
-// Rank 3 leaves its receive to MPI_Finalize, and rank 0 sends to it while the two are cut off. Among
-// eight ranks, the barrier in that call has no message between those two.
+// Rank 3 leaves its receive to MPI_Finalize, and rank 0 sends to it while the two are cut off.
+// Among eight ranks, the barrier in that call has no message between those two.
 #include <mpi.h>
 #include <stdio.h>
 #include <unistd.h>
