@@ -32,7 +32,7 @@ which [tell of a leave more surely](bugs/links/leaver-reported-lost-behind-an-ea
 | **Revoke the communicator, along a binomial graph** | Chosen. There is one fact for each communicator, however many ranks have seen the loss. |
 
 Ranks that compute must pass it on too. The first version had a thread for that, and 4,000 ranks then ran out of the kernel's 32,768 process ids. It now runs on a timer of Open MPI's own progress thread, which is otherwise idle.
-The price is that a notice says nothing of groups that have yet to be made. So worlds of up to 128 ranks keep the direct way.
+A notice says nothing of groups that have yet to be made, so [those are asked about](bugs/mpi/mpi-create-group-in-a-large-world-waits-for-a-cut.md). Worlds of up to 128 ranks keep the direct way.
 
 ## Leases
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <random>
 
-#include "mpi/open_mpi.hpp"
+#include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi {
 
@@ -13,12 +13,16 @@ inline bool is_number(std::uint32_t number) {
   return number < mca_pml.pml_max_contextid;
 }
 
-/// Reserves the first free number from `least` on. As in Open MPI, the parent holds the place.
-/// The result is no number if none is left.
-inline std::uint32_t reserve_number(MPI_Comm parent, std::uint32_t least) {
-  while (is_number(least) && !opal_pointer_array_test_and_set_item(
-                                 &ompi_mpi_communicators, static_cast<int>(least), parent)) {
-    ++least;
+/// Reserves the first free number from `least` on that suits the new communicator. As in Open MPI,
+/// the parent holds the place. The result is no number if none is left.
+inline std::uint32_t reserve_number(MPI_Comm made, MPI_Comm parent, std::uint32_t least) {
+  pml::Messenger* messenger = pml::Messenger::instance;
+  for (const std::uint32_t first = least; is_number(least); ++least) {
+    if (messenger != nullptr && (least == first || least % pml::numbers_per_context == 0))
+      least = messenger->first_fit_number(made, least);
+    if (is_number(least) && opal_pointer_array_test_and_set_item(&ompi_mpi_communicators,
+                                                                 static_cast<int>(least), parent))
+      break;
   }
   return least;
 }

@@ -29,6 +29,7 @@ int main(int argument_count, char** arguments) {
   MPI_Allreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
   printf("rank %d of %d, %d on its host, sum %d, at %s\n", rank, size, neighbours, sum, name);
   if (rank == size - 1 && strcmp(mode, "die") == 0) _exit(9);
+  if (strcmp(mode, "die") == 0) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Finalize();
   printf("rank %d has finalized\n", rank);
   return 0;

@@ -1,11 +1,16 @@
-# MPI: computing ranks hold back the news of a cut
+# Computing ranks held back the news of a cut
 
 **How it showed.** In a world of over 128 ranks, a rank that has lost anybody since its last MPI call passes on no news of a cut. Here one rank at each end of a cut fails in a short MPI_Bcast, and tells its few neighbours, which compute. The member on a third machine waits in that call for as long as they do. A barrier fails in time.
 
 **Found by.** The independent test of stress and long jobs, by a model.
 
-**Likely cause.** src/mpi/pml/relay.cpp, `Relay::receive_notices`, claims from any source. `Matcher::is_refused` fails that while a loss is unacknowledged, even if a notice is there, and only MPI's calls acknowledge. So the death of any one rank silences the relays of all that compute, too.
+**Cause.** The relay claimed its notices from any source, which fails while a loss is unacknowledged. And only MPI's calls took the events, so in a world of any size, an end that computed told nobody.
 
-**Fix.** None has been tried. The finder's idea: Claim from each possible neighbour by name, or in a context in which only this rank is enrolled. The probe in `Relay::look` has the same flaw. The timer should also take the events: with WAITERS=0, where no rank at either end makes a call, nobody tells the third machine in a world of any size.
+**Why the checks missed it.** The tests of large worlds used communicators that existed before the cut, and Orrery's own barrier, which the agents fail by themselves.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** Each rank hears in a context of which it is the only member. The relay takes the events itself, tells of them, and keeps them for MPI's next call to acknowledge. Acknowledging them on the thread was dropped: a wildcard posted just then would miss the loss.
+Small worlds first used Open MPI's thread too. Beside 3 MB of thread-local variables that had 5.8 KB of stack, so they have one of their own.
+
+**Cost.** In a world of up to 128 ranks, each has one more thread, which wakes four times a second.
+
+**Test.** The case of this name, also with `WAITERS=0`.

@@ -15,6 +15,6 @@ So each member counts its collective calls, tells the others which one it has sk
 
 Two kinds of skip remain unseen. Open MPI returns success for a count of 0 without asking anybody. And version 4 gives a few errors to the world's handler whatever the communicator, such as an allreduce's two buffers being one.
 
-**Cost.** If all n members are refused, and errors return, they send n² notices. The next collective, even a nonblocking one, waits for those.
+**Cost.** If all n members are refused, and errors return, they send n² notices. The next collective begins only after those.
 
 **Test.** The case of this name, and `MpiCollectivesOverOrrery.AMemberThatFailsByItselfFailsThemAtAll`.

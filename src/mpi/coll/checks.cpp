@@ -10,36 +10,40 @@ namespace {
 
 using Table = mca_coll_base_comm_coll_t;
 
+template <auto>
+struct Name {};
+
+template <auto entry, auto... others>
+constexpr bool is_among = (std::is_same_v<Name<entry>, Name<others>> || ...);
+
 /// These take all their steps even if a block is too long, which then harms only its receiver.
 template <auto entry>
-constexpr bool outlasts_truncation = false;
-template <>
-constexpr bool outlasts_truncation<& Table::coll_gather> = true;
-template <>
-constexpr bool outlasts_truncation<& Table::coll_gatherv> = true;
-template <>
-constexpr bool outlasts_truncation<& Table::coll_allgather> = true;
+constexpr bool outlasts_truncation =
+    is_among<entry, &Table::coll_gather, &Table::coll_gatherv, &Table::coll_allgather>;
 
 /// Open MPI makes communicators with these, and doesn't look at their requests. Other calls with a
 /// request leave a failure to that.
 template <auto entry>
-constexpr bool fails_at_once = false;
-template <>
-constexpr bool fails_at_once<& Table::coll_iallreduce> = true;
-template <>
-constexpr bool fails_at_once<& Table::coll_ibcast> = true;
-template <>
-constexpr bool fails_at_once<& Table::coll_ireduce> = true;
+constexpr bool fails_at_once =
+    is_among<entry, &Table::coll_iallreduce, &Table::coll_ibcast, &Table::coll_ireduce>;
+
+// The table's fields for the three forms of a collective differ only in their affixes.
+#define ORRERY_FORMS(name) &Table::coll_##name, &Table::coll_i##name, &Table::coll_##name##_init
+
+template <auto entry>
+constexpr bool is_landmark = is_among<entry, ORRERY_FORMS(barrier), ORRERY_FORMS(allreduce)>;
 
 /// A nonblocking collective that has started must give its request to the caller.
 template <auto entry, typename... Arguments>
 int checked(Arguments... arguments) {
   constexpr bool blocking = !(std::is_same_v<Arguments, MPI_Request*> || ...);
+  constexpr bool persistent = (std::is_same_v<Arguments, MPI_Info> || ...);
   MPI_Comm comm = std::get<MPI_Comm>(std::tuple(arguments...));
   pml::Messenger& messenger = *pml::Messenger::instance;
   pml::Communicator& home = *pml::Communicator::of(comm);
-  if (!messenger.enter_collective(comm) && (blocking || fails_at_once<entry>)&&messenger.would_fail(
-                                               comm, MPI_PROC_NULL, pml::some_collective_tag)) {
+  if (!messenger.enter_collective(comm, blocking || persistent, is_landmark<entry>) &&
+      (blocking || fails_at_once<entry>)&&messenger.would_fail(comm, MPI_PROC_NULL,
+                                                               pml::some_collective_tag)) {
     return pml::error_of_loss;
   }
   const std::uint64_t failures = messenger.failures();
@@ -64,9 +68,6 @@ template <auto... entries>
 void check(Table& table) {
   (replace<entries>(table.*entries), ...);
 }
-
-// The table's fields for the three forms of a collective differ only in their affixes.
-#define ORRERY_FORMS(name) &Table::coll_##name, &Table::coll_i##name, &Table::coll_##name##_init
 
 }  // namespace
 

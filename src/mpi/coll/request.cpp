@@ -37,6 +37,9 @@ CollectiveRequest::CollectiveRequest(MPI_Comm comm, Mode mode)
   // Open MPI 5 takes the error handler from this. Version 4's MPI_Ialltoallw would retain a
   // datatype for each of its neighbours, and so read past the end of the program's arrays.
   super.req_mpi_object.comm = OMPI_MAJOR_VERSION < 5 ? MPI_COMM_NULL : comm;
+  if (mode != Mode::nonblocking || pml::Messenger::instance == nullptr) return;
+  if (pml::Communicator& home = *pml::Communicator::of(comm); home.must_hold_call)
+    held_call_ = home.held_calls++;
 }
 
 CollectiveRequest::~CollectiveRequest() {
@@ -63,7 +66,7 @@ void CollectiveRequest::start() {
 }
 
 bool CollectiveRequest::sleep() {
-  return pml::Messenger::instance != nullptr &&
+  return pml::Messenger::instance != nullptr && !held_call_ &&
          static_cast<pml::Transfer*>(schedule_.awaited())->wake_at_end(reminder_);
 }
 
@@ -86,6 +89,12 @@ int CollectiveRequest::release(MPI_Request* handle) {
 }
 
 bool CollectiveRequest::advance() {
+  if (held_call_) {
+    if (!pml::Messenger::instance->may_release(schedule_.comm(), *held_call_)) return false;
+    held_call_.reset();
+    schedule_.advance();
+    ++pml::Communicator::of(schedule_.comm())->released_calls;
+  }
   std::optional<int> outcome;
   while (!outcome) {
     if (!schedule_.advance()) return false;

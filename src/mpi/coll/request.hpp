@@ -60,6 +60,8 @@ class CollectiveRequest : ompi_coll_base_nbc_request_t {
 
   Schedule schedule_;
   Judge judge_;
+  /// Its number, while it is held back behind a call that this member has skipped.
+  std::optional<std::uint64_t> held_call_;
   Reminder reminder_{*this};
 };
 

@@ -91,7 +91,7 @@ class Activation {
   void propose(int value) { range_ = {value, -value}; }
 
   void propose_number(int least) {
-    reserved_ = reserve_number(parent_, least);
+    reserved_ = reserve_number(made_[numbered_], parent_, least);
     propose(static_cast<int>(reserved_));
   }
 
@@ -147,7 +147,8 @@ void add_remote_side(MPI_Comm parent, MPI_Comm made, MPI_Comm local) {
 int begin_duplication(MPI_Comm parent, MPI_Comm* result, MPI_Request* request) {
   *result = MPI_COMM_NULL;
   // If the parent is broken, the request says so.
-  if (pml::Messenger::instance != nullptr) pml::Messenger::instance->enter_collective(parent);
+  if (pml::Messenger::instance != nullptr)
+    pml::Messenger::instance->enter_collective(parent, false);
   MPI_Comm copy = nullptr;
   if (const int error = copy_local_side(parent, &copy); error != OMPI_SUCCESS) return error;
   std::vector<MPI_Comm> made{copy};

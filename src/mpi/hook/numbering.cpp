@@ -93,7 +93,7 @@ int search(MPI_Comm made, MPI_Comm parent, const auto& compare) {
   const bool is_member = ompi_group_rank(made->c_local_group) != MPI_UNDEFINED;
   std::optional<Backoff> backoff;
   for (std::uint32_t least = ompi_mpi_communicators.lowest_free;;) {
-    const auto own = static_cast<int>(reserve_number(parent, least));
+    const auto own = static_cast<int>(reserve_number(made, parent, least));
     Proposal all =
         is_member || !is_number(own) ? Proposal{own, -own, seed} : Proposal{0, -INT_MAX, seed};
     const int error = compare(all);

@@ -2,14 +2,25 @@
 #include <algorithm>
 
 #include "mpi/osc/window.hpp"
+#include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::osc {
+namespace {
+
+/// For a call that tells the program how far other members have come.
+int after_synchronizing(Service::Lock& held, int error) {
+  held.unlock();
+  if (pml::Messenger::instance != nullptr) pml::Messenger::instance->settle_freed_receives();
+  return error;
+}
+
+}  // namespace
 
 int Window::fence(int assertions) {
   Lock held = service_.lock();
   if (is_checked() && (is_passive() || targets_)) return MPI_ERR_RMA_SYNC;
   fenced_ = (assertions & MPI_MODE_NOSUCCEED) == 0;
-  return pass_barrier(held);
+  return after_synchronizing(held, pass_barrier(held));
 }
 
 int Window::finish() {
@@ -78,7 +89,7 @@ int Window::complete() {
 int Window::wait() {
   Lock held = service_.lock();
   service_.await(held, [&] { return !origins_ || is_exposure_over(); });
-  return origins_ ? end_exposure() : MPI_ERR_RMA_SYNC;
+  return origins_ ? after_synchronizing(held, end_exposure()) : MPI_ERR_RMA_SYNC;
 }
 
 int Window::test(int* over) {
@@ -86,7 +97,7 @@ int Window::test(int* over) {
   service_.step(held);
   if (!origins_) return MPI_ERR_RMA_SYNC;
   *over = is_exposure_over() ? 1 : 0;
-  return *over != 0 ? end_exposure() : MPI_SUCCESS;
+  return *over != 0 ? after_synchronizing(held, end_exposure()) : MPI_SUCCESS;
 }
 
 bool Window::is_exposure_over() const {

@@ -12,10 +12,18 @@ namespace {
 constexpr int generation_shift = wire::mpi_communicator_shift + 16;
 constexpr std::uint64_t any_generation = ~std::uint64_t{0} << generation_shift;
 
-/// If two sets get the same context, a wildcard in one may fail for a loss in the other.
-Context context_for(std::span<const Rank> members) {
-  return {wire::first_mpi_context +
-          static_cast<std::uint32_t>(hash_of(members, 0) % wire::mpi_context_count)};
+Context context_for(std::span<const Rank> members, std::uint32_t number) {
+  const std::uint64_t hash = hash_of(members, number / numbers_per_context);
+  return {wire::first_mpi_context + static_cast<std::uint32_t>(hash % wire::mpi_context_count)};
+}
+
+/// Of both groups, in order.
+std::vector<Rank> members_of(MPI_Comm comm) {
+  std::vector<Rank> members = ranks_in_world(comm->c_local_group);
+  if (OMPI_COMM_IS_INTER(comm))
+    std::ranges::copy(ranks_in_world(comm->c_remote_group), std::back_inserter(members));
+  std::ranges::sort(members);
+  return members;
 }
 
 void discard(Claim claim, Peers& peers, const auto& in_world) {
@@ -60,22 +68,26 @@ std::uint64_t hash_of(std::span<const Rank> ranks, std::uint64_t seed) {
   return hash;
 }
 
+Tenancy tenancy_of(MPI_Comm comm, std::uint32_t number) {
+  const std::vector<Rank> members = members_of(comm);
+  return {context_for(members, number), hash_of(members, 0)};
+}
+
 std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& peers,
                                                    Generations& generations) {
   std::unique_ptr<Communicator> made(new Communicator);
   made->number_ = ompi_comm_get_cid(comm);
   made->named_ = ranks_in_world(comm->c_remote_group);
   made->others_ = made->named_.size() - std::ranges::count(made->named_, peers.world().rank());
-  made->members_ = ranks_in_world(comm->c_local_group);
-  if (OMPI_COMM_IS_INTER(comm)) std::ranges::copy(made->named_, std::back_inserter(made->members_));
-  std::ranges::sort(made->members_);
+  made->members_ = members_of(comm);
   if (made->members_.front() == no_rank) return nullptr;
   made->generation_ = generations.next(hash_of(made->members_, made->number_));
   made->identity_ = hash_of(made->members_, std::uint64_t{made->generation_} << 32 | made->number_);
 
-  auto group = peers.world().subgroup(context_for(made->members_), made->named_);
+  auto group = peers.world().subgroup(context_for(made->members_, made->number_), made->named_);
   if (!group) return nullptr;
   made->group_ = std::move(*group);
+  made->tenancy_ = {made->group_.context(), hash_of(made->members_, 0)};
   group = made->group_.with_context(wire::mpi_collective_context(
       static_cast<std::uint32_t>(hash_of(made->members_, 0)), made->number_, made->generation_));
   if (!group) return nullptr;

@@ -52,6 +52,14 @@ struct Mailbox {
   auto operator<=>(const Mailbox&) const = default;
 };
 
+/// So many numbers in a row give a set of members the same context for its messages.
+inline constexpr std::uint32_t numbers_per_context = 4096;
+
+/// That context, and a hash of the members. If two sets shared one, a wildcard in either would fail
+/// for a loss in the other.
+using Tenancy = std::pair<Context, std::uint64_t>;
+Tenancy tenancy_of(MPI_Comm comm, std::uint32_t number);
+
 /// As `Communicator::discard_messages`, once the communicator is gone.
 void discard_messages(Mailbox mailbox, Peers& peers);
 
@@ -77,6 +85,7 @@ class Communicator {
   Context take_spare_context();
   [[nodiscard]] Rank in_world(int rank) const { return named_[rank]; }
   [[nodiscard]] Mailbox mailbox() const { return {group_.context(), number_}; }
+  [[nodiscard]] Tenancy tenancy() const { return tenancy_; }
   [[nodiscard]] Tag tag_for(int tag) const;
   /// MPI_ANY_TAG doesn't match the collectives' messages.
   [[nodiscard]] TagFilter filter_for(int tag) const;
@@ -122,6 +131,11 @@ class Communicator {
   std::optional<std::uint64_t> failures_after_making;
 
   SkippedCalls skipped_calls;
+  /// How many nonblocking collectives have been held back for those, and how many have then begun.
+  std::atomic<std::uint64_t> held_calls = 0;
+  std::atomic<std::uint64_t> released_calls = 0;
+  /// Whether the latest one is to be held back. Only the thread that is in that call uses this.
+  bool must_hold_call = false;
   /// Why this member has revoked the collectives, until a call has told the program.
   std::atomic<int> own_error = MPI_SUCCESS;
 
@@ -135,6 +149,7 @@ class Communicator {
 
   Group group_;
   Group group_for_collectives_;
+  Tenancy tenancy_;
   std::uint64_t identity_ = 0;
   std::uint32_t number_ = 0;
   std::uint16_t generation_ = 0;

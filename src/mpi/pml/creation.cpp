@@ -32,10 +32,11 @@ tl::unexpected<int> report_loss(MPI_Comm parent) {
 }
 
 /// Returns a number that every member has reserved.
-tl::expected<std::uint32_t, int> agree_on_number(const Assembly& assembly, MPI_Comm parent) {
+tl::expected<std::uint32_t, int> agree_on_number(const Assembly& assembly, MPI_Comm made,
+                                                 MPI_Comm parent) {
   Backoff backoff(assembly.tag().value);
   for (std::uint32_t least = ompi_mpi_communicators.lowest_free;;) {
-    const std::uint32_t own = reserve_number(parent, least);
+    const std::uint32_t own = reserve_number(made, parent, least);
     const std::optional<Assembly::Range> all = assembly.compare(own);
     if (is_number(own) && all && all->lowest == all->highest) return own;
     release_number(own);
@@ -47,7 +48,7 @@ tl::expected<std::uint32_t, int> agree_on_number(const Assembly& assembly, MPI_C
 
 /// As in Open MPI, one that fails here is never freed by the call.
 Outcome establish(MPI_Comm made, MPI_Comm parent, const Assembly& assembly) {
-  const auto number = agree_on_number(assembly, parent);
+  const auto number = agree_on_number(assembly, made, parent);
   if (!number) return tl::unexpected(number.error());
   assign_number(made, *number);
   const bool added = Messenger::instance->add(made);
@@ -192,7 +193,10 @@ int create_intercommunicator(MPI_Comm local, int leader, MPI_Comm bridge, int ot
   if (result == nullptr) return OMPI_ERRHANDLER_INVOKE(local, MPI_ERR_ARG, name);
   const Outcome made = make_intercommunicator(local, leader, bridge, other_leader, tag);
   *result = made.value_or(MPI_COMM_NULL);
-  if (!made) return OMPI_ERRHANDLER_INVOKE(local, made.error(), name);
+  if (!made) {
+    Messenger::instance->skip_collective(local, false);
+    return OMPI_ERRHANDLER_INVOKE(local, made.error(), name);
+  }
   keep_until_finalize(*result, local);
   return MPI_SUCCESS;
 }

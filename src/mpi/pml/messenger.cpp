@@ -64,6 +64,7 @@ bool Messenger::add(MPI_Comm comm) {
     Communicator::of(comm->c_local_comm)->share_fate_of(*made, *peers_);
   }
   comm->c_pml_comm = reinterpret_cast<mca_pml_comm_t*>(made.get());
+  tenancies_.insert(made->tenancy());
   communicators_[comm] = std::move(made);
   return true;
 }
@@ -75,6 +76,7 @@ void Messenger::remove(MPI_Comm comm) {
   const Communicator& home = *Communicator::of(comm);
   home.discard_messages(*peers_);
   freed_.insert(home.mailbox());
+  tenancies_.extract(home.tenancy());
   // The context of broken collectives stays closed, and would come round again with the number.
   if (home.broken() ||
       home.failures_after_making.value_or(failures_) != home.failures_before_making) {
@@ -87,6 +89,16 @@ void Messenger::remove(MPI_Comm comm) {
 bool Messenger::has_communicator(std::uint32_t number) {
   const Visit visit(*this);
   return find(number) != nullptr;
+}
+
+std::uint32_t Messenger::first_fit_number(MPI_Comm made, std::uint32_t least) {
+  const Visit visit(*this);
+  for (;; least += numbers_per_context - least % numbers_per_context) {
+    const Tenancy wanted = tenancy_of(made, least);
+    const auto tenant = tenancies_.lower_bound({wanted.first, 0});
+    if (tenant == tenancies_.end() || tenant->first != wanted.first || *tenant == wanted)
+      return least;
+  }
 }
 
 bool Messenger::try_to_send_at_once(const Call& call) {
@@ -230,24 +242,38 @@ Messenger::Turn Messenger::wait(Transfer* only, Timeout timeout) {
   return Turn::fruitful;
 }
 
-bool Messenger::enter_collective(MPI_Comm comm) {
+bool Messenger::enter_collective(MPI_Comm comm, bool may_wait, bool is_landmark) {
   for (Communicator& home = *Communicator::of(comm);; opal_progress()) {
     const Visit visit(*this);
     take_recent_news();
     if (home.broken()) return false;
-    if (home.skipped_calls.is_in_doubt()) continue;
-    home.skipped_calls.note_entry();
+    home.must_hold_call =
+        home.skipped_calls.is_in_doubt() || home.held_calls != home.released_calls;
+    if (home.must_hold_call && may_wait) continue;
+    home.skipped_calls.note_entry(is_landmark);
     look_for_deserter(home);
     return !home.broken();
   }
 }
 
+bool Messenger::may_release(MPI_Comm comm, std::uint64_t held_call) {
+  const Visit visit(*this);
+  const Communicator& home = *Communicator::of(comm);
+  return home.released_calls == held_call && (home.broken() || !home.skipped_calls.is_in_doubt());
+}
+
+void Messenger::settle_freed_receives() {
+  if (!has_freed_receives) return;
+  const Visit visit(*this);
+  collect_all();
+}
+
 /// The argument that was refused may be the communicator.
-void Messenger::skip_collective(MPI_Comm comm) {
+void Messenger::skip_collective(MPI_Comm comm, bool is_landmark) {
   const Visit visit(*this);
   if (!communicators_.contains(comm) || Communicator::of(comm)->broken()) return;
   Communicator& home = *Communicator::of(comm);
-  const Skip skip = home.skipped_calls.make_own(home.identity());
+  const Skip skip = home.skipped_calls.make_own(home.identity(), is_landmark);
   peers_->tell(home.members(), skip);
   take_skip(skip, peers_->world().rank());
 }
@@ -428,9 +454,7 @@ void Messenger::take_news() {
   for (const Revocation& revocation : news.revocations) revoke(revocation);
   for (const auto& [member, skip] : news.skips) take_skip(skip, member);
   if (!news.losses) return;
-  std::vector<Rank> lost = peers_->lost_ranks();
-  for (const auto& [witness, rank] : peers_->cuts()) lost.push_back(rank);
-  loss_message_.add(lost);
+  loss_message_.add(peers_->blamed_ranks());
   for (const auto& [comm, communicator] : communicators_) communicator->review(*peers_);
   abandon_broken_collectives();
   if (news.overrules_agent) overrule_agent();

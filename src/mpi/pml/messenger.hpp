@@ -33,6 +33,9 @@ class Messenger {
   bool add(MPI_Comm comm);
   void remove(MPI_Comm comm);
   bool has_communicator(std::uint32_t number);
+  /// The first number from `least` on with which a new communicator would share its context with
+  /// none that has other members.
+  std::uint32_t first_fit_number(MPI_Comm made, std::uint32_t least);
 
   /// Returns whether the library has taken a copy of a short standard send, which is then over.
   /// Otherwise nothing has happened, and the call needs a transfer.
@@ -55,13 +58,18 @@ class Messenger {
   /// Whether the program has ever freed an unfinished receive that must be unpacked. Nobody waits
   /// for that, so from then on no `wait` overlooks a transfer.
   std::atomic<bool> has_freed_receives = false;
+  /// Unpacks those, for any other call from which the program may learn that they have arrived.
+  void settle_freed_receives();
   /// Null until the first window is made.
   std::atomic<Companion*> companion = nullptr;
 
   /// Comes before each collective call. Returns false if the communicator's collectives are broken.
-  bool enter_collective(MPI_Comm comm);
+  /// After a skipped call it waits for the others' word if it may, and else sets `must_hold_call`.
+  bool enter_collective(MPI_Comm comm, bool may_wait, bool is_landmark = false);
+  /// Whether the collective that has been held back with that number can begin.
+  bool may_release(MPI_Comm comm, std::uint64_t held_call);
   /// In place of that, for a call that Open MPI has refused for its arguments.
-  void skip_collective(MPI_Comm comm);
+  void skip_collective(MPI_Comm comm, bool is_landmark);
   /// For a collective that has failed at this member alone, with that error. It and all later ones
   /// then fail at every member, so that none waits for this one or takes its next call for it.
   void revoke_collectives(MPI_Comm comm, int error);
@@ -140,6 +148,7 @@ class Messenger {
   LossMessage loss_message_;
   Generations generations_;
   std::map<MPI_Comm, std::unique_ptr<Communicator>> communicators_;
+  std::multiset<Tenancy> tenancies_;
   std::set<Mailbox> freed_;
   TransferTable under_way_;
   std::size_t steps_under_way_ = 0;  ///< How many of those belong to schedules of collectives.

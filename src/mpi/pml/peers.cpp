@@ -2,21 +2,17 @@
 
 #include <algorithm>
 #include <cstring>
+#include <thread>
 
 namespace orrery::mpi::pml {
 namespace {
 
-/// Up to here, every rank can afford to tell every other of a loss.
-constexpr int largest_small_world = 128;
-
 constexpr Tag notice_tag{0};
-constexpr Tag relay_tag{1};
 /// The confirmation of a rejection has this bit beside the serial.
 constexpr std::uint64_t confirmation_bit = std::uint64_t{1} << 61;
 /// The tags of assemblies have this bit, which no serial reaches.
 constexpr std::uint64_t assembly_bit = std::uint64_t{1} << 63;
-/// The immediate of a notice. One of a cut lists the ranks that its sender has lost.
-constexpr std::uint64_t notice_of_cut = 0;
+/// The immediate of a notice. The Relay's have 0.
 constexpr std::uint64_t notice_of_rejection = 1;
 constexpr std::uint64_t notice_of_revocation = 2;
 constexpr std::uint64_t notice_of_skip = 3;
@@ -43,10 +39,9 @@ Peers::Peers(const Endpoint& endpoint, Group world)
       lost_(world_.size()),
       incoming_(std::max(sizeof(Skip), lost_.size() * sizeof(Rank))) {
   listen();
-  if (world_.size() <= largest_small_world) return;
+  relay_ = std::make_unique<Relay>(endpoint_, world_, notice_tag);
   // The agent goes on watching every rank after the wildcard has ended. No notice has come yet.
-  listening_ = {};
-  relay_ = std::make_unique<Relay>(world_, relay_tag, notice_tag);
+  if (relay_->has_large_world()) listening_ = {};
 }
 
 Peers::News Peers::take_news(std::vector<Loss> adopted) {
@@ -54,10 +49,8 @@ Peers::News Peers::take_news(std::vector<Loss> adopted) {
   while (!outgoing_.empty() && outgoing_.front().send.test()) outgoing_.pop_front();
   send_notices();
   rejected_.remove_if([](Rejected& rejected) { return is_confirmed(rejected.confirmation); });
-  if (relay_) {
-    news.losses = relay_->take_news();
-    if (relay_->take_sighting() && !listening_.valid()) listen();
-  }
+  news.losses = relay_->take_news();
+  if (relay_->take_sighting() && !listening_.valid()) listen();
   for (bool more = !isolated_; more;) {
     const bool heard = listening_.valid() && listening_.test();
     more = heard && listening_.wait().has_value();
@@ -68,14 +61,12 @@ Peers::News Peers::take_news(std::vector<Loss> adopted) {
     if (heard) listen_again();
   }
   if (!adopted.empty()) adopt(adopted, news);
-  if (!isolated_) tell_of_cuts(news.verdicts);
   return news;
 }
 
 bool Peers::divided(std::span<const Rank> ranks) const {
   const auto has = [&](Rank rank) { return std::ranges::binary_search(ranks, rank); };
-  if (relay_ && std::ranges::any_of(cut_off_, has)) relay_->revoke(ranks);
-  if (relay_ && relay_->is_revoked(ranks)) return true;
+  if (relay_->is_revoked(ranks)) return true;
   return (any_lost_ && std::ranges::any_of(ranks, [&](Rank rank) { return is_lost(rank); })) ||
          std::ranges::any_of(cuts_, [&](auto cut) { return has(cut.first) && has(cut.second); });
 }
@@ -113,6 +104,13 @@ std::vector<Rank> Peers::lost_ranks() const {
   return ranks;
 }
 
+std::vector<Rank> Peers::blamed_ranks() const {
+  std::vector<Rank> ranks = lost_ranks();
+  for (const auto& [witness, rank] : cuts_) ranks.push_back(rank);
+  std::ranges::copy(relay_->blamed_ranks(), std::back_inserter(ranks));
+  return ranks;
+}
+
 void Peers::take_notice(News& news, std::vector<Loss>& adopted) {
   const Result<Completion> notice = listening_.wait();
   if (!notice) {
@@ -134,8 +132,8 @@ void Peers::take_notice(News& news, std::vector<Loss>& adopted) {
   }
 }
 
-void Peers::take_losses(News& news, Timeout timeout) {
-  while (const auto event = endpoint_.next_event(std::exchange(timeout, {}))) {
+void Peers::take_losses(News& news) {
+  while (const auto event = relay_->next_event()) {
     if (is_own_loss(event->cause)) return lose_all(event->cause, news);
     if (event->change == PeerChange::lost) endpoint_.give_up(*event);
     const Rank rank = world_.rank_of(*event);
@@ -151,11 +149,13 @@ void Peers::adopt(std::span<const Loss> losses, News& news) {
   };
   for (const auto end = Clock::now() + patience_for_verdict;
        !std::ranges::all_of(losses, is_known) && Clock::now() < end;) {
-    take_losses(news, std::chrono::milliseconds(10));
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    take_losses(news);
   }
   for (const Loss& loss : losses) {
     if (is_known(loss)) continue;
     news.overrules_agent = true;
+    relay_->note(loss);
     const std::size_t first = news.verdicts.size();
     is_own_loss(loss.cause) ? lose_all(loss.cause, news) : lose(loss, news);
     for (const Loss& verdict : std::span(news.verdicts).subspan(first))
@@ -175,17 +175,6 @@ void Peers::lose_all(Cause cause, News& news) {
   isolated_ = true;
 }
 
-void Peers::tell_of_cuts(std::span<const Loss> verdicts) {
-  std::vector<Rank> unseen_by_others;
-  for (const Loss& loss : verdicts) {
-    if (loss.cause != Cause::peer_died) unseen_by_others.push_back(loss.rank);
-  }
-  if (relay_) cut_off_.insert(cut_off_.end(), unseen_by_others.begin(), unseen_by_others.end());
-  if (relay_ || unseen_by_others.empty()) return;
-  for (Rank rank; rank.value < world_.size(); ++rank.value)
-    notify_others(std::span(&rank, 1), std::span(unseen_by_others), notice_of_cut);
-}
-
 void Peers::listen() {
   listening_ = world_.receive(any_source, notice_tag, std::span(incoming_));
   listening_.announce(news_cookie);
@@ -193,7 +182,7 @@ void Peers::listen() {
 
 void Peers::listen_again() {
   listening_ = {};
-  if (!relay_ || world_.probe(any_source, notice_tag)) listen();
+  if (!relay_->has_large_world() || world_.probe(any_source, notice_tag)) listen();
 }
 
 /// This is no buffer-only send, as the program's own may have used up the budget for those.

@@ -1,9 +1,8 @@
 // The other ranks of the world, and which of them are lost.
 //
 // MPI has no way to take a rank back, so a loss is for good, and a return is never acknowledged.
-// A cut is seen only at its two ends, while a collective stalls at every member. So a rank tells
-// all the others of each loss that they might not see for themselves. In a large world, the Relay
-// tells the members of each communicator that the loss divides.
+// A cut is seen only at its two ends, while a collective stalls at every member. So the Relay
+// tells the others of each loss that they might not see for themselves.
 #pragma once
 
 #include <deque>
@@ -63,10 +62,10 @@ class Peers {
   [[nodiscard]] bool is_lost(Rank rank) const { return lost_[rank.value]; }
   [[nodiscard]] bool any_lost() const { return any_lost_; }
   [[nodiscard]] std::vector<Rank> lost_ranks() const;
-  /// In each pair, the first rank has said that it has lost the second.
-  [[nodiscard]] const std::set<std::pair<Rank, Rank>>& cuts() const { return cuts_; }
+  /// Those that are lost to this rank or, by hearsay, to another.
+  [[nodiscard]] std::vector<Rank> blamed_ranks() const;
   /// Whether one of these ranks, which are in order, is lost to this one or to another of them.
-  /// In a large world, this also tells them of a loss that they might not see for themselves.
+  /// In a large world, this also asks them, or tells them, once there has been any cut.
   [[nodiscard]] bool divided(std::span<const Rank> ranks) const;
 
   /// Dropping the claim would let its send succeed. So it is kept until the sender has confirmed
@@ -80,16 +79,15 @@ class Peers {
   Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
   /// Whether something that this rank had to tell another is still on its way.
   [[nodiscard]] bool notifying() const {
-    return !unsent_.empty() || !outgoing_.empty() || (relay_ && relay_->is_sending());
+    return !unsent_.empty() || !outgoing_.empty() || relay_->is_sending();
   }
 
  private:
   void take_notice(News& news, std::vector<Loss>& adopted);
-  void take_losses(News& news, Timeout timeout = {});
+  void take_losses(News& news);
   void adopt(std::span<const Loss> losses, News& news);
   void lose(Loss loss, News& news);
   void lose_all(Cause cause, News& news);
-  void tell_of_cuts(std::span<const Loss> verdicts);
   void listen();
   void listen_again();
   void notify(Rank rank, Tag tag, ConstBytes bytes, std::uint64_t immediate);
@@ -114,9 +112,9 @@ class Peers {
   std::vector<bool> lost_;
   bool any_lost_ = false;
   bool isolated_ = false;  ///< The others have given up this rank.
+  /// In each pair, the first rank has said that it has lost the second.
   std::set<std::pair<Rank, Rank>> cuts_;
-  std::unique_ptr<Relay> relay_;  ///< Only in a large world.
-  std::vector<Rank> cut_off_;     ///< There, the lost ranks that are not known to be dead.
+  std::unique_ptr<Relay> relay_;
   std::deque<Notice> unsent_;
   std::deque<Notice> outgoing_;
   std::list<Rejected> rejected_;

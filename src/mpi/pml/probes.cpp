@@ -56,6 +56,7 @@ int look(const Probe& probe, Timeout timeout, int* found) {
   if (message && probe.message != nullptr) message = take(probe);
   if (message) {
     *found = 1;
+    Messenger::instance->settle_freed_receives();
     if (probe.status != MPI_STATUS_IGNORE) describe(*probe.status, *message);
     return OMPI_SUCCESS;
   }

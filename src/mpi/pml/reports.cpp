@@ -28,14 +28,20 @@ thread_local MPI_Comm comm_of_request = nullptr;
 /// Whether the next one is for a collective that has failed, but has taken all its steps.
 thread_local bool for_finished_collective = false;
 
+bool is_named(const char* call, const char* word) {
+  return call != nullptr && ::strcasestr(call, word) != nullptr;
+}
+
 /// Whether the call is a collective on that communicator. Open MPI 4 gives some errors to
 /// MPI_COMM_WORLD, whichever communicator the call was on.
 bool is_collective_on(MPI_Comm comm, const char* call, int error) {
-  const auto has = [&](const char* word) { return ::strcasestr(call, word) != nullptr; };
-  constexpr std::array words{"barrier",  "bcast",       "gather",      "scatter",
-                             "alltoall", "reduce",      "scan",        "comm_split",
-                             "comm_dup", "cart_create", "graph_create"};
-  if (call == nullptr || has("reduce_local") || std::ranges::none_of(words, has)) return false;
+  const auto has = [&](const char* word) { return is_named(call, word); };
+  constexpr std::array words{
+      "barrier",     "bcast",      "gather",       "scatter",    "alltoall",    "reduce",
+      "scan",        "comm_split", "comm_dup",     "comm_idup",  "comm_create", "comm_merge",
+      "cart_create", "cart_sub",   "graph_create", "win_create", "win_allocate"};
+  constexpr std::array of_other_calls{"_local", "_group", "_keyval", "_errhandler"};
+  if (std::ranges::none_of(words, has) || std::ranges::any_of(of_other_calls, has)) return false;
   const bool may_be_misplaced = error == MPI_ERR_COMM || error == MPI_ERR_TOPOLOGY ||
                                 (error == MPI_ERR_BUFFER && has("allreduce")) ||
                                 (error == MPI_ERR_ARG && has("alltoall"));
@@ -50,7 +56,8 @@ int report_error(ompi_errhandler_t* handler, void* object, int kind, int error, 
   if (!std::exchange(for_finished_collective, false) && of_call &&
       is_collective_on(comm, call, error) && handler != MPI_ERRORS_ARE_FATAL &&
       Messenger::instance != nullptr) {
-    Messenger::instance->skip_collective(comm);
+    Messenger::instance->skip_collective(comm,
+                                         is_named(call, "barrier") || is_named(call, "allreduce"));
   }
   if (of_call && of_loss && Messenger::instance != nullptr) {
     if (call != nullptr && std::string_view(call).starts_with("MPI_Sendrecv")) {

@@ -2,7 +2,10 @@
 //
 // If every member skips the same call, they are still in step, and the communicator goes on. If
 // only some do, the rest would wait for them, or take their next call for this one. So a member
-// that skips a call tells the others, and enters no further one until they have all done the same.
+// that skips a call tells the others, and begins no further one until they have all done the same.
+//
+// A call's place is counted from the last landmark, which is a barrier or an allreduce. Open MPI
+// may return from any other call unseen, at a member that has nothing to do in it.
 #pragma once
 
 #include <cstdint>
@@ -15,14 +18,16 @@ namespace orrery::mpi::pml {
 struct Skip {
   std::uint64_t communicator;
   std::uint64_t ordinal;  ///< Among its member's skips there, from 1.
-  std::uint64_t entered;  ///< How many calls that member had entered before.
+  std::uint64_t entered;  ///< That member's landmarks so far, above its calls since the last.
 };
 
 class SkippedCalls {
  public:
-  void note_entry() { ++entered_; }
+  void note_entry(bool is_landmark) { entered_ = place_before(is_landmark) + 1; }
   /// This member's next skip, which must be noted like any other.
-  Skip make_own(std::uint64_t communicator) { return {communicator, ++skipped_, entered_}; }
+  Skip make_own(std::uint64_t communicator, bool is_landmark) {
+    return {communicator, ++skipped_, place_before(is_landmark)};
+  }
   void note(const Skip& skip, Rank member, std::size_t members) {
     Round& round = rounds_.try_emplace(skip.ordinal, Round{member, skip.entered}).first->second;
     if (skip.entered != round.entered)
@@ -47,6 +52,10 @@ class SkippedCalls {
     std::uint64_t entered;
     std::size_t heard = 0;
   };
+
+  [[nodiscard]] std::uint64_t place_before(bool landmark) const {
+    return landmark ? entered_ | UINT32_MAX : entered_;
+  }
 
   std::uint64_t entered_ = 0;
   std::uint64_t skipped_ = 0;
