@@ -150,6 +150,7 @@ int Endpoint::get_name(void* address, std::size_t* length) {
   if (peers_ && peers_->are_beyond_reach_of(name)) return -FI_ENETDOWN;
   if (peers_) {
     std::ignore = tagged_.add({});
+    peers_->publish(name);
   } else if (auto group = native_->group(wire::fabric_tagged_context, {})) {
     tagged_ = std::move(*group);
   }

@@ -116,6 +116,14 @@ bool Peers::take_answer(Question& question) {
   return true;
 }
 
+void Peers::publish(const Address& own_name) {
+  if (own_name.bytes == public_name_.bytes) return;
+  take_events();
+  // By its answer, the agent has the acknowledgements.
+  std::ignore = endpoint_.statistics();
+  public_name_ = own_name;
+}
+
 bool Peers::are_beyond_reach_of(const Address& own_name) const {
   return !members_.empty() && !agent_of(own_name).shares_ledger_with(agent_of(first_own_name_));
 }
@@ -195,7 +203,11 @@ void Peers::take(const PeerEvent& event) {
 }
 
 void Peers::take_return(const PeerEvent& event) {
-  if (event.change != PeerChange::resumed || !event.never_heard) return;
+  // A new agent can't tell who has been heard from, and refuses them all. But it can have refused
+  // nobody under a name that nobody has yet.
+  const bool is_renamed =
+      event.cause == Cause::agent_lost && endpoint_.address().bytes != public_name_.bytes;
+  if (!is_renamed && (event.change != PeerChange::resumed || !event.never_heard)) return;
   if (const Rank rank = group_.rank_of(event); rank != no_rank) {
     if (rank.value < settled_members_) return;
     members_[rank.value].loss = Cause::none;

@@ -40,6 +40,8 @@ class Peers {
   /// Whether the members were named by an agent whose ledger the agent of `own_name` lacks. Every
   /// operation then fails for good.
   [[nodiscard]] bool are_beyond_reach_of(const Address& own_name) const;
+  /// Call this before the application gets that name.
+  void publish(const Address& own_name);
   /// The position must be vacant.
   void place(fi_addr_t position, const Address& address);
   void remove(fi_addr_t position);
@@ -115,7 +117,8 @@ class Peers {
 
   const orrery::Endpoint& endpoint_;
   Group group_;
-  Address first_own_name_{};  ///< As it was when the first member was met.
+  Address public_name_ = endpoint_.address();  ///< The latest that a peer may have.
+  Address first_own_name_{};                   ///< As it was when the first member was met.
   std::map<decltype(Address::bytes), Rank> known_;
   std::vector<Rank> ranks_;      ///< By position.
   std::vector<Member> members_;  ///< By rank.
