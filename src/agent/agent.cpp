@@ -387,12 +387,19 @@ bool Agent::resume_reading() {
 }
 
 void Agent::advance_clock() {
-  const Duration gap = Clock::now() - now_;
+  Duration gap = Clock::now() - now_;
+  Duration told{};
+  // A further suspension may come between the reading of the clock and that of the news.
+  for (; gap >= least_suspension; gap = Clock::now() - now_) {
+    const Duration more = take_suspension(least_suspension);
+    if (more == Duration{}) break;
+    told += more;
+  }
   now_ += gap;
   if (gap >= least_suspension) {
     // To the engine it is a pause that has stopped the machine's clock. If any machine has run
     // meanwhile, such as one of another job, its heartbeats show that.
-    suspended_ += std::min(gap, take_suspension());
+    suspended_ += std::min(gap, told);
     // The watchdogs' clocks have run on, and the next suspension may come before the next tick.
     sessions_.heartbeat(now_);
   }

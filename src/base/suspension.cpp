@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
+#include <climits>
 
 #include "base/bytes.hpp"
 
@@ -29,7 +31,41 @@ std::uint64_t read_field(const char* path, std::string_view label, int base) {
   }
 }
 
+/// These queue up, and no later stop discards them, as it would a SIGCONT.
+sigset_t news_signal() {
+  sigset_t set;
+  ::sigemptyset(&set);
+  ::sigaddset(&set, SIGRTMIN);
+  return set;
+}
+
 }  // namespace
+
+void end_suspension(pid_t agent, Duration length) {
+  // The signal would kill an agent that has only just been started.
+  const std::string status = fmt::format("/proc/{}/status", agent);
+  if ((read_field(status.c_str(), "\nSigBlk:\t", 16) >> (SIGRTMIN - 1) & 1) != 0)
+    ::sigqueue(agent, SIGRTMIN,
+               {.sival_int = static_cast<int>(std::min<std::int64_t>(length / 1ms, INT_MAX))});
+  ::kill(agent, SIGCONT);
+}
+
+void keep_news_of_suspensions() {
+  sigset_t set = news_signal();
+  ::sigaddset(&set, suspension_mark);
+  ::pthread_sigmask(SIG_BLOCK, &set, nullptr);
+}
+
+Duration take_suspension(Duration least) {
+  Duration sum{};
+  const sigset_t set = news_signal();
+  const timespec at_once{};
+  for (siginfo_t news{}; ::sigtimedwait(&set, &news, &at_once) > 0;) {
+    const Duration length = news.si_value.sival_int * 1ms;
+    if (news.si_code == SI_QUEUE && length >= least) sum += length;
+  }
+  return sum;
+}
 
 bool is_suspended(const Descriptor& agent) {
   std::array<char, 64> path{};

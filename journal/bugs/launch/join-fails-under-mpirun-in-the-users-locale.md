@@ -8,7 +8,7 @@
 
 **Why the checks missed it.** Every test ran in the classic locale.
 
-**Fix.** All of those use the classic locale, through `src/base/classic_text.hpp`. The libraries' imports were searched for others.
+**Fix.** All of those use the classic locale, through `src/base/classic_text.hpp`. The libraries' imports were searched for others. In Turkish, libfabric itself still misspells `FI_PROVIDER_PATH`.
 
 **Cost.** None.
 
