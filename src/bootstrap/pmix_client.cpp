@@ -160,9 +160,8 @@ struct Notice {
 
   [[nodiscard]] std::vector<std::byte> encode() const {
     const ByteView tail = std::as_bytes(std::span{ranks});
-    std::vector<std::byte> bytes(sizeof(head) + tail.size());
-    copy_bytes(bytes.data(), bytes_of(head));
-    copy_bytes(bytes.data() + sizeof(head), tail);
+    std::vector bytes(bytes_of(head).begin(), bytes_of(head).end());
+    std::ranges::copy(tail, std::back_inserter(bytes));
     return bytes;
   }
 
