@@ -114,6 +114,16 @@ int integer_at(const void* argument) {
   return *static_cast<const int*>(argument);
 }
 
+/// There Open MPI's leaders meet with one fixed tag, so a thread may go on at another's word,
+/// before the other group has the communicator.
+int activate(MPI_Comm* made, MPI_Comm parent, MPI_Comm bridge, const void* first,
+             const void* second, bool sends_first, int mode) {
+  const int error = ompi_comm_activate(made, parent, bridge, first, second, sends_first, mode);
+  if (error != OMPI_SUCCESS || mode != OMPI_COMM_CID_INTRA_BRIDGE) return error;
+  Proposal nothing{};
+  return compare_through_leaders(nothing, parent, integer_at(first), bridge, integer_at(second));
+}
+
 }  // namespace
 
 int find_number(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge, const void* first,
@@ -143,8 +153,11 @@ bool mend_numbering() {
 #else
   const bool sees_tags = watch_tag_of<ompi_intercomm_create>("ompi_intercomm_create");
 #endif
-  return sees_tags && interpose(within_libmpi(), "ompi_comm_nextcid",
-                                reinterpret_cast<void*>(find_number)) != nullptr;
+  return sees_tags &&
+         interpose(within_libmpi(), "ompi_comm_activate", reinterpret_cast<void*>(activate)) !=
+             nullptr &&
+         interpose(within_libmpi(), "ompi_comm_nextcid", reinterpret_cast<void*>(find_number)) !=
+             nullptr;
 }
 
 }  // namespace orrery::mpi::hook

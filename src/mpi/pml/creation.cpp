@@ -209,7 +209,10 @@ int disconnect(MPI_Comm* handle) {
   if (handle == nullptr || ompi_comm_invalid(comm) || comm == world || comm == MPI_COMM_SELF)
     return OMPI_ERRHANDLER_INVOKE(world, MPI_ERR_COMM, name);
   int error = comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module);
-  if (error != MPI_SUCCESS) error = OMPI_ERRHANDLER_INVOKE(comm, error, name);
+  if (error != MPI_SUCCESS) {
+    Messenger::instance->note_report(comm, MPI_PROC_NULL, some_collective_tag);
+    error = OMPI_ERRHANDLER_INVOKE(comm, error, name);
+  }
   ompi_comm_free(handle);
   return error;
 }

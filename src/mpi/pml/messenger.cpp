@@ -309,7 +309,7 @@ void Messenger::note_report(MPI_Comm comm, int rank, int tag) {
 
 void Messenger::note_error() {
   const Visit visit(*this);
-  if (peers_->any_lost()) has_told_of_loss_ = true;
+  if (!peers_->blamed_ranks().empty()) has_told_of_loss_ = true;
 }
 
 /// Only a claim that waits can see past the cap on envelopes.

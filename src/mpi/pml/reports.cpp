@@ -67,7 +67,9 @@ int report_error(ompi_errhandler_t* handler, void* object, int kind, int error, 
       Messenger::instance->note_report(comm, MPI_PROC_NULL, some_collective_tag);
     }
   }
-  if (of_loss && Messenger::instance != nullptr) Messenger::instance->note_error();
+  // Some makings pass a loss on with yet other codes.
+  const bool may_tell = of_loss || (of_call && is_collective_on(comm, call, error));
+  if (may_tell && Messenger::instance != nullptr) Messenger::instance->note_error();
   if (MPI_Comm own = std::exchange(comm_of_request, nullptr))
     return ompi_errhandler_invoke(own->error_handler, own, own->errhandler_type, error, call);
   return ompi_errhandler_invoke(handler, object, kind, error, call);
