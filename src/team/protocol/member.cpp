@@ -21,6 +21,7 @@ Member::Member(Environment environment) : environment_(std::move(environment)) {
 void Member::receive(Rank from, Message message) {
   if (has_left_) return;
   if (auto* probe = std::get_if<Probe>(&message.body)) return hear(from, std::move(*probe));
+  if (const auto* leaving = std::get_if<Leaving>(&message.body)) return hear(from, *leaving);
   if (SharedView decided = decision_in(message); decided && outcome_ == Ending::running) {
     if (decided->number > view()->number) adopt(std::move(decided));
   }
@@ -79,21 +80,40 @@ void Member::note_lost_bystander(Rank rank) {
   }
 }
 
+void Member::ask_for_repairs() {
+  for (const auto& [rank, lost_at] : term_.newly_lost) {
+    // A path that flaps is lost for only a moment each time.
+    const bool stays_lost = environment_.now - lost_at >= hello_interval;
+    checkpoints_.ask_for(stays_lost ? Repair::urgent : Repair::routine);
+  }
+  for (const auto& [rank, token] : leavers_) {
+    if (!view()->names(rank, token)) continue;
+    checkpoints_.ask_for(Repair::urgent);
+    // It may have been given work for a promise that it made just before it left.
+    if (view()->has_participant(rank)) revoke();
+  }
+}
+
 void Member::revoke() {
   if (environment_.is_member()) freeze();
 }
 
 /// Nobody is told of a clean leave. So the others would wait for this process if it led a ballot,
-/// and give it a slot if it promised. Several are told, as those may be about to go too.
+/// and keep it as a voter. Several are told, as those may be about to go too.
 void Member::leave() {
   if (outcome_ != Ending::running) return;
   has_left_ = true;
+  const auto tell_some = [this](const std::vector<Rank>& ranks, auto news) {
+    std::vector<Rank> others = environment_.reachable(ranks);
+    std::erase(others, environment_.self.rank);
+    others.resize(std::min(others.size(), fan_out));
+    for (const Rank other : others) environment_.send(other, news);
+  };
+  tell_some(view()->number == 0 ? view()->members : view()->participants,
+            Leaving{environment_.self.token});
   if (!environment_.is_participant()) return;
   freeze();
-  std::vector<Rank> others = environment_.reachable(view()->members);
-  std::erase(others, environment_.self.rank);
-  others.resize(std::min(others.size(), fan_out));
-  for (const Rank other : others) environment_.send(other, Revoke{});
+  tell_some(view()->members, Revoke{});
 }
 
 void Member::tick() {
@@ -102,11 +122,7 @@ void Member::tick() {
   if (outcome_ == Ending::running && environment_.now >= out_of_patience_at()) end(term_.obstacle);
   if (outcome_ == Ending::running) {
     if (checkpoints_.confirmed_sequence() > 1) flaps_.note_progress();
-    for (const auto& [rank, lost_at] : term_.newly_lost) {
-      // A path that flaps is lost for only a moment each time.
-      const bool stays_lost = environment_.now - lost_at >= hello_interval;
-      checkpoints_.ask_for(stays_lost ? Repair::urgent : Repair::routine);
-    }
+    ask_for_repairs();
     if (checkpoints_.mislabelled() || checkpoints_.incomplete() || checkpoints_.repair_is_due()) {
       revoke();
     }
@@ -190,6 +206,10 @@ void Member::hear(Rank /*from*/, Skipped skipped) {
 
 void Member::hear(Rank from, Probe probe) {
   if (flaps_.hear(from, std::move(probe))) note_mended_path();
+}
+
+void Member::hear(Rank from, Leaving leaving) {
+  leavers_[from] = leaving.token;
 }
 
 /// The acceptor of Paxos.

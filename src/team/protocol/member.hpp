@@ -70,6 +70,7 @@ class Member {
   void hear(Rank from, Ended ended);
   void hear(Rank from, Skipped skipped);
   void hear(Rank from, Probe probe);
+  void hear(Rank from, Leaving leaving);
 
   SweepReply answer(const SweepRequest& request);
   std::optional<Promise> promise();
@@ -77,6 +78,7 @@ class Member {
 
   void note_lost_bystander(Rank rank);
   void note_mended_path();
+  void ask_for_repairs();
   void adopt(SharedView view);
   void freeze();
   void end(Ending outcome);
@@ -105,6 +107,7 @@ class Member {
   std::size_t suspect_count_ = 0;
   bool has_been_member_ = false;
   bool has_left_ = false;
+  std::map<Rank, Token> leavers_;  ///< No failure detector tells of them.
   /// The view in which it first asked for the place that it still lacks, or 0.
   std::uint32_t asked_for_repair_in_ = 0;
 

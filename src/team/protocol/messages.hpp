@@ -116,6 +116,11 @@ struct Confirmed {
   std::uint32_t shard_mebibytes = 0;
 };
 
+/// To some participants, whatever their view: this process leaves a team that is running.
+struct Leaving {
+  Token token;
+};
+
 /// Flooded to all ranks: the team has ended.
 struct Ended {
   Ending outcome{};
@@ -126,7 +131,7 @@ struct Ended {
 struct Message {
   std::uint32_t view = 0;  ///< The number of the sender's.
   std::variant<SweepRequest, SweepReply, Revoke, CatchUp, Hello, Ready, Confirmed, Ended, Skipped,
-               Probe>
+               Probe, Leaving>
       body;
 };
 
