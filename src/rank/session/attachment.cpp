@@ -11,13 +11,14 @@
 #include "bootstrap/environment.hpp"
 #include "ipc/local_socket.hpp"
 #include "ipc/memory_map.hpp"
-#include "rank/api/deadline.hpp"
 #include "rank/layout/bindings.hpp"
 
 namespace orrery::rank {
 namespace {
 
 constexpr Duration attach_patience = 60s;
+/// A wait is counted in looks, so that a stop of the whole job uses up only two.
+constexpr Duration look_interval = 100ms;
 
 using Step = tl::expected<void, AttachFailure>;
 
@@ -198,8 +199,11 @@ class Attempt {
 
   Step receive(ByteSpan packet) {
     std::array watched{pollfd{made_.socket.get(), POLLIN}, pollfd{options_.interrupt, POLLIN}};
-    while (::poll(watched.data(), watched.size(), static_cast<int>(deadline_.left() / 1ms)) <= 0) {
-      if (!deadline_.passed()) continue;
+    for (Instant looked = Clock::now();
+         ::poll(watched.data(), watched.size(), look_interval / 1ms) <= 0;) {
+      const Instant before = std::exchange(looked, Clock::now());
+      waited_ += std::min<Duration>(looked - before, 2 * look_interval);
+      if (waited_ < attach_patience) continue;
       return lasting(fmt::format("the agent has not answered in {} s", attach_patience / 1s));
     }
     if (watched[1].revents != 0) return lasting("the endpoint is leaving");
@@ -212,7 +216,7 @@ class Attempt {
   const bootstrap::Placement& placement_;
   const SharedMemory memory_;
   const AttachOptions options_;
-  const Deadline deadline_{attach_patience};
+  Duration waited_{};
   const Nonce nonce_ = random_value<Nonce>();
   std::vector<Descriptor> received_;
   Attachment made_;
