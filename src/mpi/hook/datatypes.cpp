@@ -17,6 +17,7 @@ namespace {
 decltype(opal_datatype_add)* own_add = nullptr;
 decltype(opal_datatype_commit)* own_commit = nullptr;
 decltype(ompi_datatype_create_hvector)* own_create_hvector = nullptr;
+decltype(ompi_datatype_set_args)* own_set_args = nullptr;
 
 std::ptrdiff_t extent_of(const opal_datatype_t& type) {
   return type.ub - type.lb;
@@ -77,10 +78,28 @@ std::int32_t commit(opal_datatype_t* type) {
   return error;
 }
 
+/// Open MPI makes Fortran's integers of 10 to 18 digits from a long, which external32 cuts to four
+/// bytes. This call ends the making of each type, and says by which constructor.
+std::int32_t set_args(ompi_datatype_t* type, std::int32_t number_count,
+                      const std::int32_t** numbers, std::int32_t address_count,
+                      const std::ptrdiff_t* addresses, std::int32_t part_count,
+                      ompi_datatype_t* const* parts, std::int32_t combiner) {
+  if (combiner == MPI_COMBINER_F90_INTEGER && type->super.size == sizeof(std::int64_t)) {
+    type->super.bdt_used = 1U << OPAL_DATATYPE_INT8;
+    for (const dt_type_desc_t& description : {type->super.desc, type->super.opt_desc}) {
+      for (dt_elem_desc_t& entry : std::span(description.desc, description.used))
+        entry.elem.common.type = OPAL_DATATYPE_INT8;
+    }
+  }
+  return own_set_args(type, number_count, numbers, address_count, addresses, part_count, parts,
+                      combiner);
+}
+
 }  // namespace
 
 bool mend_datatypes() {
   return interpose(within_libmpi(), "opal_datatype_add", add, own_add) &&
+         interpose(within_libmpi(), "ompi_datatype_set_args", set_args, own_set_args) &&
          interpose(within_libmpi(), "ompi_datatype_create_hvector", create_hvector,
                    own_create_hvector) &&
          (OMPI_MAJOR_VERSION < 5 ||
