@@ -13,9 +13,6 @@ set(ORRERY_SANITIZERS "" CACHE STRING "Comma-separated -fsanitize= list, empty f
 
 # The parts find each other by bin/ and lib/ under one prefix, wherever that has been moved to.
 set(CMAKE_INSTALL_LIBDIR lib)
-# Folders would follow the umask, though files don't.
-set(CMAKE_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ
-                                                GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
 include(GNUInstallDirs)
 include(cmake/Toolchain.cmake)
 include(cmake/Layers.cmake)

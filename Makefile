@@ -61,7 +61,7 @@ demo: product
 	@tools/demo.sh build/release/bin/orrery
 
 install: product
-	cmake --install build/release --prefix "$(patsubst ~/%,$(HOME)/%,$(PREFIX))"
+	umask 022 && cmake --install build/release --prefix "$(patsubst ~/%,$(HOME)/%,$(PREFIX))"
 
 deb: product
 	cd build/release && cpack

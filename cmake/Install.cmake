@@ -26,7 +26,7 @@ set(CPACK_PACKAGE_NAME orrery)
 set(CPACK_PACKAGE_CONTACT "The Orrery maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "message passing that makes progress while you compute")
 set(CPACK_STRIP_FILES ON)
-set(CPACK_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS ${CMAKE_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS})
+set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_LIST_DIR}/OpenFolders.cmake)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
     "The launcher, the agent, the C and C++ library with its headers, components\nfor Open MPI, and a libfabric provider.")

@@ -8,7 +8,7 @@
 
 **Why the checks missed it.** They install and run as one user.
 
-**Fix.** Folders get the mode 755. CMake's own default for that was not enough, since CPack has another.
+**Fix.** A script gives the package's folders the mode 755, and `make install` sets its own umask. The default permissions of CMake and CPack were tried first, but the umask applies to those too.
 
 **Cost.** None.
 
