@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """tidy.py BUILD SOURCE: runs clang-tidy on one source of the build, unless the very same input has passed before.
 
-The input is the source with all that it includes, its flags, the checks and the linter's version. It has no path of the checkout, so clones share the results."""
+The input is the source with all that it includes, its flags, the checks and the linter's version.
+It has no path of the checkout, so clones share the results."""
 import hashlib
 import json
 import os
