@@ -1,11 +1,17 @@
-# Errors are late with thousands of waiting groups
+# Errors were late with thousands of waiting groups
 
 **How it showed.** A rank has a collective waiting in each of thousands of groups, and a member is lost. The time until its first error grows with the square of their number: after a machine froze it was 3.9 s with 5,000 groups, 7.8 s with 12,000 and 25 s with 25,000. As many collectives in one group fail at once.
 
 **Found by.** The independent test of stress and long jobs, by a model.
 
-**Likely cause.** src/rank/session/session_commands.cpp, `Session::close_context`: each collective that fails closes its context, and that calls `note_disturbance`, whose `TaskQueue::wake_all` walks every open task under the lock. The waiting thread runs all due tasks before it looks at its own request.
+**Cause.** Each collective that failed closed its context, and each closing walked all unfinished tasks. A waiting thread also ran all due tasks before it looked at its own request.
 
-**Fix.** None has been tried. The finder's idea: Let a closing wake only that context's tasks, or set a flag that `advance_due_tasks` turns into one walk. `take_peer_report` does the same for each event, of which a rank that is cut off gets thousands.
+**Why the checks missed it.** No test of faults had nearly so many groups.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** A closing wakes only the tasks whose steps it fails. News of a peer walks only the tasks that are not due already, and a thread advances [256 at a time](many-unfinished-collectives-stall-their-rank.md).
+
+On a busy host, the first and the last error came 0.4 and 0.5 s after a death with 30,000 groups. With 300,000 they came after 2.5 and 10 s, which is still late. At half that size, a third of all time went to the watchdog, whose list of messages for `orrery status` walks every context under the lock.
+
+**Cost.** A collective that waits in a segment may hear of the failure of another group of its context a tick later.
+
+**Test.** The case of this name.

@@ -39,10 +39,11 @@ bool Stager::try_to_stage(Slot slot, const Envelope& envelope, ByteView data) {
       .data = data,
       .block = block,
       .offer = {block.offset, block.stamp, static_cast<std::uint32_t>(data.size()), slot}};
-  transport_.send(slot, {envelope.peer, envelope.stream, {envelope.signature.value | is_an_offer}},
-                  bytes_of(message.offer));
+  // Its receive comes first, so that the receipt counts even if its sender exits at once.
   transport_.receive(receipt_of(slot), {envelope.peer, Stream::receipts, envelope.signature},
                      writable_bytes_of(message.receipt));
+  transport_.send(slot, {envelope.peer, envelope.stream, {envelope.signature.value | is_an_offer}},
+                  bytes_of(message.offer));
   return true;
 }
 
