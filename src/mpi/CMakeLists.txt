@@ -27,6 +27,8 @@ target_compile_options(orrery-mpi PRIVATE -fno-sanitize=bool)
 # These files rely on Open MPI to order threads, which the thread sanitizer does not see it do.
 set_source_files_properties(completion.cpp coll/inherited.cpp
                             PROPERTIES COMPILE_OPTIONS -fno-sanitize=thread)
+# That sanitizer crashes on a store into code.
+set_source_files_properties(machine_code.cpp PROPERTIES COMPILE_OPTIONS -fno-sanitize=thread)
 target_link_options(orrery-mpi PRIVATE LINKER:--no-undefined
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(orrery-mpi PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder}
