@@ -62,11 +62,12 @@ Outcome<Secret> user_secret() {
   return create_phrase_file(path).and_then([&] { return read_phrase_file(path); });
 }
 
-/// It is the same for all the steps of a Slurm job, until that is requeued.
+/// It is the same for all the steps of a Slurm job, until that is requeued. Nor does it have the
+/// number by which mpirun tells spawned processes from their parents.
 std::string name_whole_job() {
-  std::string name = OutsideJob::detect().value_or(OutsideJob{}).name;
+  const std::string name = OutsideJob::detect().value_or(OutsideJob{}).name;
   const auto number = read_variable("SLURM_JOB_ID");
-  if (!number || !name.starts_with("slurm.")) return name;
+  if (!number || !name.starts_with("slurm.")) return name.substr(0, name.rfind('@'));
   return fmt::format("slurm {} {}", *number, read_variable("SLURM_RESTART_COUNT").value_or("0"));
 }
 
