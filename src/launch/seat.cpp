@@ -1,5 +1,7 @@
 #include "launch/seat.hpp"
 
+#include <poll.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -27,6 +29,8 @@ Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, I
   std::ranges::transform(plan.contacts, addresses.begin(), os::to_string);
   std::string reason = fmt::format("nobody answers at {}", fmt::join(addresses, " or "));
   std::size_t attempts = 0;
+  // Machines that wait for a meeting must not take whichever address has its turn when that opens.
+  bool is_open = plan.rejoins();
   int wrong_answers = 0;
   for (; Clock::now() < deadline; std::this_thread::sleep_for(Uplink::redial_pause)) {
     const std::size_t turn = attempts++ % plan.contacts.size();
@@ -35,6 +39,11 @@ Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, I
     if (!socket || os::local_address(*socket) == plan.contacts[turn]) continue;
     const Instant limit =
         std::min(deadline, Clock::now() + answer_patience / std::ssize(plan.contacts));
+    if (turn != 0 && !is_open) {
+      is_open = os::await(*socket, POLLOUT, limit) && os::remote_address(*socket);
+      if (is_open) attempts = 0;
+      continue;
+    }
     auto handshake = os::Handshake::as_dialler(plan.secret, greeting);
     const auto greeted = handshake.complete(*socket, limit);
     if (greeted) return socket;
