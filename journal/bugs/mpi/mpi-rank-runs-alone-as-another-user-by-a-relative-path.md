@@ -8,8 +8,8 @@
 
 **Why the checks missed it.** The older case had a shell that could be inspected in front of its relative path.
 
-**Fix.** The fields are named. A process whose file can't be found or read is now blamed if it has loaded the topology and has started a thread.
+**Fix.** The fields are named. A process whose file can't be found or read is now blamed if it has loaded the topology and has UCX's thread. Taking any thread [stopped sound programs](../launch/threaded-program-of-another-user-is-taken-for-mpi.md).
 
-**Cost.** Such a program is stopped even if it uses hwloc and threads without MPI.
+**Cost.** Such a program is stopped even if it uses hwloc and UCX without MPI.
 
 **Test.** The case of this name, and `mpi-rank-runs-alone-as-another-user-in-another-folder`.

@@ -1,7 +1,6 @@
 #include "launch/mpi/other_users.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -53,15 +52,10 @@ std::optional<std::string> OtherUsers::explain_singleton(const ProcessView& proc
   const int loads = topology_readers_.loads_by(process.id());
   if (loads == 0) return std::nullopt;
   Suspect& suspect = suspects_[process.id()];
-  if (std::exchange(suspect.loads, loads) != loads) {
-    const fs::path program = locate(command[0], ancestry.last_inspectable);
-    suspect.has_mpi = has_mpi(program);
-    suspect.is_unreadable = ::access(program.c_str(), R_OK) != 0;
-  }
-  const std::vector<std::string> threads = process.thread_names();
-  const bool has_threads_of_mpi = std::ranges::count(threads, thread_of_ucx) != 0 ||
-                                  (suspect.is_unreadable && threads.size() > 1);
-  if (!suspect.has_mpi && !has_threads_of_mpi) return std::nullopt;
+  if (std::exchange(suspect.loads, loads) != loads)
+    suspect.has_mpi = has_mpi(locate(command[0], ancestry.last_inspectable));
+  if (!suspect.has_mpi && std::ranges::count(process.thread_names(), thread_of_ucx) == 0)
+    return std::nullopt;
   if (process.is_of_another_user()) return describe_singleton(command[0], changed_user);
   suspect.doubt = Doubt{ancestry.group, describe_singleton(command[0], never_called)};
   return std::nullopt;

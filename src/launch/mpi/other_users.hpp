@@ -3,7 +3,7 @@
 // Their memory and environment can't be read. But the launcher serves no other user, so any
 // MPI_Init there is cut off from the job. The public sign of that call is that the process
 // loads the topology. Other programs do so too, so either its file must have an MPI, or it must
-// have the threads of one. Those give away an interpreter, and a program whose file can't be read.
+// have UCX's thread. That gives away an interpreter, and a program whose file can't be read.
 //
 // A setgid program is as unreadable, but keeps the user and may join the job. It is known for a
 // singleton only once it has ended without doing so.
@@ -47,7 +47,6 @@ class OtherUsers {
   struct Suspect {
     int loads = 0;  ///< Of the topology, when its program was last looked at.
     bool has_mpi = false;
-    bool is_unreadable = false;
     std::optional<Doubt> doubt;
   };
 

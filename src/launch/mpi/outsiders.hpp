@@ -5,13 +5,21 @@
 #include <sys/types.h>
 
 #include <map>
+#include <vector>
 
 namespace orrery::launch {
 
 /// Maps each process to the launcher's child that it belongs to.
 using Owners = std::map<pid_t, pid_t>;
 
+struct Outsider {
+  pid_t process = 0;
+  pid_t owner = 0;
+  /// Only the rank can have handed over a pipe that has no name.
+  bool has_named_pipe = false;
+};
+
 /// This looks at every process of the host. `members` are those below the launcher.
-Owners find_outsiders(pid_t launcher, const Owners& members);
+std::vector<Outsider> find_outsiders(pid_t launcher, const Owners& members);
 
 }  // namespace orrery::launch

@@ -21,7 +21,7 @@ constexpr Duration longest_pause = 4s;
 /// The whole host is searched only for this long after somebody has read the topology, and with
 /// this part of one core.
 constexpr Duration time_to_look_outside = 1s;
-constexpr int share_to_look_outside = 8;
+constexpr int share_to_look_outside = 4;
 
 /// Open MPI's own tool takes the first steps of MPI_Init, but never joins a job.
 bool is_harmless(const ProcessView& process) {
@@ -47,10 +47,17 @@ void SingletonSearch::judge_ended() {
   }
 }
 
+/// A user may fill a named pipe with a serial MPI tool. So that is taken for a rank's program only
+/// if another rank has a copy of its own.
 void SingletonSearch::conclude() {
   judge_ended();
-  for (const auto& [child, reason] : std::exchange(outside_singletons_, {})) {
-    if (!host_.is_exempt(child)) host_.found(reason);
+  auto singletons = std::exchange(outside_singletons_, {});
+  std::erase_if(singletons, [&](const auto& entry) { return host_.is_exempt(entry.first); });
+  std::map<std::string, pid_t> first_copies;
+  for (const auto& [child, singleton] : singletons) {
+    const auto& [outsider, reason] = singleton;
+    const pid_t first = first_copies.try_emplace(reason, outsider.process).first->second;
+    if (!outsider.has_named_pipe || first != outsider.process) host_.found(reason);
   }
 }
 
@@ -125,19 +132,21 @@ void SingletonSearch::search_outside(const Owners& members) {
     outsiders_ = find_outsiders(host_.launcher, members);
     next_look_outside_ = now + share_to_look_outside * (thread_cpu_time() - used_before);
   }
-  std::erase_if(outsiders_, [](const auto& entry) { return ProcessView(entry.first).has_ended(); });
-  for (const auto& [id, child] : outsiders_) {
-    const ProcessView process(id);
-    if (outside_singletons_.contains(child) || is_harmless(process)) continue;
-    if (const auto reason = explain(process)) outside_singletons_[child] = *reason;
+  std::erase_if(outsiders_,
+                [](const auto& entry) { return ProcessView(entry.process).has_ended(); });
+  for (const Outsider& outsider : outsiders_) {
+    const ProcessView process(outsider.process);
+    if (outside_singletons_.contains(outsider.owner) || is_harmless(process)) continue;
+    if (const auto reason = explain(process))
+      outside_singletons_[outsider.owner] = {outsider, *reason};
   }
 }
 
-/// The tool interface sets MPICH's variables as MPI_Init does, but does none of these things.
+/// The tool interface sets MPICH's variables as MPI_Init does, but does neither of these things.
 std::optional<std::string> SingletonSearch::explain(const ProcessView& process) {
   auto reason = explain_singleton(process, host_.job, static_mpi_);
   const bool is_in_earnest = reason && (topology_readers_.loads_by(process.id()) > 0 ||
-                                        process.thread_names().size() > 1 ||
+
                                         std::ranges::count(process.open_files(), mode_t{S_IFSOCK},
                                                            &ProcessView::OpenFile::type) > 0);
   return is_in_earnest ? reason : std::nullopt;

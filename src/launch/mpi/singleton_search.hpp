@@ -46,9 +46,9 @@ class SingletonSearch {
   StaticMpi static_mpi_;
   TopologyReaders topology_readers_{inotify_};
   OtherUsers other_users_{topology_readers_, static_mpi_};
-  Owners outsiders_;
+  std::vector<Outsider> outsiders_;
   /// By the launcher's child. Each was a mere tool if that rank calls MPI_Init after all.
-  std::map<pid_t, std::string> outside_singletons_;
+  std::map<pid_t, std::pair<Outsider, std::string>> outside_singletons_;
   Instant latest_event_ = Clock::now();
   Instant next_look_outside_;
   Duration least_pause_;     ///< It keeps the searches to a third of one core.
