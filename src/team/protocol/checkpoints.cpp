@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/invariant.hpp"
 #include "base/lasting.hpp"
@@ -26,7 +27,7 @@ void Checkpoints::reset() {
   ready_children_.clear();
   repeat_at_ = tell_of_skip_at_ = never;
   skipped_step_ = 0;
-  wanted_repair_ = Repair::none;
+  wanted_repair_ = late_repair_ = Repair::none;
   mislabelled_ = repair_is_due_ = false;
 }
 
@@ -100,6 +101,11 @@ void Checkpoints::shard_arrived(ShardId shard, Label label) {
   if (shard.checkpoint < confirmed_.id) return environment_.host.drop_shard(shard);
   held_[shard] = label;
   advance();
+}
+
+void Checkpoints::ask_for(Repair repair) {
+  wanted_repair_ = std::max(wanted_repair_, repair);
+  if (repeat_at_ != never) late_repair_ = std::max(late_repair_, repair);
 }
 
 void Checkpoints::hear(Rank from, const Ready& ready) {
@@ -222,7 +228,7 @@ void Checkpoints::confirm() {
   repeat_at_ = tell_of_skip_at_ = never;
   skipped_step_ = 0;
   // No view is repaired before it has a checkpoint of its own.
-  if (confirmed_sequence_ > 1) wanted_repair_ = Repair::none;
+  if (confirmed_sequence_ > 1) wanted_repair_ = std::exchange(late_repair_, Repair::none);
   const std::vector<ShardId> kept = shards_of(confirmed_sequence_);
   drop_unless([&](ShardId shard) { return std::ranges::binary_search(kept, shard); });
   if (confirmed_.label.last) return;

@@ -53,7 +53,7 @@ class Checkpoints {
   void shard_arrived(ShardId shard, Label label);
   /// This slot will never save that step. It can save.
   void skip(std::uint64_t step) { hear(Skipped{confirmed_sequence_ + 1, step}); }
-  void ask_for(Repair repair) { wanted_repair_ = std::max(wanted_repair_, repair); }
+  void ask_for(Repair repair);
   void hear(Rank from, const Ready& ready);
   void hear(const Confirmed& confirmed);
   void hear(Skipped skipped);
@@ -93,6 +93,7 @@ class Checkpoints {
 
   bool mislabelled_ = false;
   Repair wanted_repair_{};
+  Repair late_repair_{};  ///< Asked for since the report, so it rides on the next checkpoint.
   bool repair_is_due_ = false;
 };
 
