@@ -15,7 +15,7 @@ on 0 $clear "$work/mpich" short > "$work/input" &
 accepted -- sh -c "[ \$ORRERY_RANK != 0 ] || cat $work/input; exec $work/mpich short"
 
 without_the_right_to_trace
-export # shellcheck disable=SC2034 # `refused` uses it.
+# shellcheck disable=SC2034 # `refused` uses it.
 reason="has changed the user"
 refused -- $other_user $clear sh -c "cd $work; ./mpich"
 held "no rank ran alone, and no sound job was stopped"
