@@ -50,6 +50,7 @@ bool Peers::try_to_meet(std::span<const Address> strangers) {
   members_.resize(group_.size());
   settle_new_members();
   std::erase_if(lost_strangers_, [&](const PeerEvent& loss) { return mark_lost(loss); });
+  keep_silent_losses_of_members();
   ask_resumed_members();
   return true;
 }
@@ -182,17 +183,25 @@ void Peers::acknowledge_silently(const Error& failure) {
     std::erase_if(own_losses_, [&](const PeerEvent& loss) {
       const Rank rank = group_.rank_of(loss);
       if (rank == no_rank && rank != failure.peer) return false;
-      lasting_loss_ = Error{.operation = failure.operation, .cause = loss.cause, .peer = rank};
+      silent_losses_.push_back(loss);
       endpoint_.give_up(loss);
       return true;
     });
-    return;
+    return keep_silent_losses_of_members();
   }
   for (const PeerEvent& loss : std::exchange(unacknowledged_, {})) {
     endpoint_.give_up(loss);
     const Rank rank = group_.rank_of(loss);
     if (rank == no_rank && rank != failure.peer) continue;
     untold_.push_back({.operation = failure.operation, .cause = loss.cause, .peer = rank});
+  }
+}
+
+void Peers::keep_silent_losses_of_members() {
+  for (const PeerEvent& loss : silent_losses_) {
+    const Rank rank = group_.rank_of(loss);
+    if (rank != no_rank)
+      lasting_loss_ = Error{.operation = Operation::receive, .cause = loss.cause, .peer = rank};
   }
 }
 
@@ -217,6 +226,7 @@ void Peers::take_return(const PeerEvent& event) {
   std::erase_if(lost_strangers_, is_of_it);
   std::erase_if(unacknowledged_, is_of_it);
   std::erase_if(own_losses_, is_of_it);
+  std::erase_if(silent_losses_, is_of_it);
   std::erase_if(resumed_strangers_, is_of_it);
   resumed_strangers_.push_back(event);
 }

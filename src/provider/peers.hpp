@@ -110,6 +110,7 @@ class Peers {
   void ask_remaining_members();
   bool take_answer(Question& question);
   void note_departure(const Error& failure);
+  void keep_silent_losses_of_members();
   void take(const PeerEvent& event);
   void take_return(const PeerEvent& event);
   /// False if the loss is not of a member.
@@ -126,7 +127,8 @@ class Peers {
   std::vector<PeerEvent> unacknowledged_;
   std::vector<Error> untold_;
   std::vector<PeerEvent> own_losses_;      ///< Those by this endpoint's fault, if unacknowledged.
-  std::optional<Error> lasting_loss_;      ///< One of those that was acknowledged silently.
+  std::vector<PeerEvent> silent_losses_;   ///< Those of them that were acknowledged silently.
+  std::optional<Error> lasting_loss_;      ///< One of these that is a member's.
   std::vector<PeerEvent> lost_strangers_;  ///< They may yet be inserted.
   std::vector<PeerEvent> resumed_strangers_;
   std::vector<Question> questions_;
