@@ -5,6 +5,7 @@
 
 #include "bootstrap/installation.hpp"
 #include "launch/mpi/linkage.hpp"
+#include "launch/mpi/process_view.hpp"
 #include "open_mpi_build.hpp"
 
 namespace orrery::launch {
@@ -59,6 +60,18 @@ tl::expected<std::filesystem::path, NoComponents> find_components_for(
         is_in_place_of_own(*mpi)});
   }
   return components->parent_path();
+}
+
+bool ranks_have_only_other_libraries() {
+  bool any = false;
+  for (const pid_t process : ProcessView::all_below_this_one()) {
+    for (const ProcessView::Image& image : ProcessView(process).images()) {
+      if (!is_mpi_library(image.file)) continue;
+      if (is_in_place_of_own(image.file)) return false;
+      any = true;
+    }
+  }
+  return any;
 }
 
 }  // namespace orrery::launch

@@ -18,4 +18,8 @@ struct NoComponents {
 tl::expected<std::filesystem::path, NoComponents> find_components_for(
     const std::filesystem::path& program);
 
+/// Whether this launcher's descendants have loaded an MPI, and none has the one in the place that
+/// the components were built for. For a script, `are_outdated` is only a guess.
+bool ranks_have_only_other_libraries();
+
 }  // namespace orrery::launch

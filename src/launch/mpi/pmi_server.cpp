@@ -1,14 +1,12 @@
 #include "launch/mpi/pmi_server.hpp"
 
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
 #include <map>
 #include <sstream>
 
-#include "launch/descendants.hpp"
 #include "launch/mpi/process_view.hpp"
 #include "launch/output.hpp"
 #include "os/socket.hpp"
@@ -31,13 +29,9 @@ bool comes_from_a_descendant(const Descriptor& connection) {
   const auto is_other_end = [&](const ProcessView::OpenFile& file) {
     return file.type == S_IFSOCK && file.inode == inode;
   };
-  for (std::vector<pid_t> pending = children_of(::getpid()); !pending.empty();) {
-    const pid_t process = pending.back();
-    pending.pop_back();
-    if (std::ranges::any_of(ProcessView(process).open_files(), is_other_end)) return true;
-    std::ranges::copy(children_of(process), std::back_inserter(pending));
-  }
-  return false;
+  return std::ranges::any_of(ProcessView::all_below_this_one(), [&](pid_t process) {
+    return std::ranges::any_of(ProcessView(process).open_files(), is_other_end);
+  });
 }
 
 }  // namespace

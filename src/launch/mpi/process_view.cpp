@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/settings.hpp"
+#include "launch/descendants.hpp"
 
 namespace orrery::launch {
 
@@ -55,6 +56,13 @@ std::vector<int> numbers_in(const fs::path& folder) {
 
 std::vector<pid_t> ProcessView::all_on_this_host() {
   return numbers_in("/proc");
+}
+
+std::vector<pid_t> ProcessView::all_below_this_one() {
+  std::vector<pid_t> found = children_of(::getpid());
+  for (std::size_t next = 0; next < found.size(); ++next)
+    std::ranges::copy(children_of(found[next]), std::back_inserter(found));
+  return found;
 }
 
 ProcessView::ProcessView(pid_t process) : id_(process), folder_(fmt::format("/proc/{}", process)) {}

@@ -28,6 +28,7 @@ class ProcessView {
   };
 
   static std::vector<pid_t> all_on_this_host();
+  static std::vector<pid_t> all_below_this_one();
 
   explicit ProcessView(pid_t process);
 

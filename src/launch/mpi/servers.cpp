@@ -12,7 +12,7 @@ namespace {
 /// MPI_Init, since a script may have no use for MPI.
 std::optional<Failure> refuse_outdated_components(const JobPlan& plan) {
   if (plan.mpi_components || !plan.mpi_components.error().are_outdated ||
-      plan.options.mpi_transport != MpiTransport::automatic) {
+      plan.options.mpi_transport != MpiTransport::automatic || ranks_have_only_other_libraries()) {
     return std::nullopt;
   }
   return Failure{
