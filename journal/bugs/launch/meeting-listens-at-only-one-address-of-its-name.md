@@ -1,0 +1,11 @@
+# Meeting listens at only one address of its name
+
+**How it showed.** All hosts know machine 0's name by an IPv4 and an IPv6 address, as from DNS. Machine 1 has no IPv6. The meeting never fills, though the two reach each other over IPv4: machine 1 says "nobody answers" until its time is up.
+
+**Found by.** The independent test of the fixes to the launcher, by a model.
+
+**Likely cause.** The fix of meeting-by-name-never-fills-over-ipv6 covers only a name that means loopback on machine 0. For any other, open_meeting_point in src/launch/acceptor.cpp listens at the first address alone.
+
+**Fix.** None has been tried. The finder's idea: Listen at each of the name's addresses that this host has.
+
+**Test.** The case of this name, which is marked as open.
