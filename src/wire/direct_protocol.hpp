@@ -166,6 +166,9 @@ struct DirectNotice {
   std::uint64_t serial = 0;
   Duration round_trip{};
   std::uint32_t connection = 0;
+  /// What the checksums of records start from, which differs for each connection and direction.
+  std::uint32_t outgoing_seed = 0;
+  std::uint32_t incoming_seed = 0;
   std::uint32_t unused = 0;
 };
 

@@ -103,7 +103,8 @@ ByteView some_payload(Input& input) {
 void run(Input input) {
   Rank rank;
   rank.matcher.apply(bytes_of(wire::NewsNotice{}));
-  const auto other_end = std::make_unique<core::DirectStream>(rank.sockets, 1);
+  const auto other_end =
+      std::make_unique<core::DirectStream>(rank.sockets, wire::DirectNotice{.place = 1});
   wire::DirectMark& taken = rank.status.direct_marks[0].taken;
   for (Instant now; !input.empty(); now += 100us) {
     if (!rank.sockets.is_open) rank.open();

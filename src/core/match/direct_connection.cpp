@@ -35,7 +35,7 @@ DirectConnection::DirectConnection(Parts parts, wire::DirectMarks& marks,
       marks_(marks),
       opened_(opened),
       taken_(opened.count),
-      stream_(parts.sockets, opened.place) {}
+      stream_(parts.sockets, opened) {}
 
 bool DirectConnection::try_to_send(const wire::SendCommand& command, ByteView payload) {
   if (pause_ > 0) {

@@ -5,8 +5,8 @@
 namespace orrery::core {
 namespace {
 
-std::uint32_t checksum_of(const wire::DirectRecord& record) {
-  return checksum(bytes_of(record).subspan(sizeof(record.checksum)));
+std::uint32_t checksum_of(const wire::DirectRecord& record, std::uint32_t seed) {
+  return checksum(bytes_of(record).subspan(sizeof(record.checksum)), seed);
 }
 
 }  // namespace
@@ -14,7 +14,7 @@ std::uint32_t checksum_of(const wire::DirectRecord& record) {
 void DirectStream::write(wire::DirectRecord record, ByteView payload) {
   record.length = static_cast<std::uint32_t>(payload.size());
   record.payload_checksum = checksum(payload);
-  record.checksum = checksum_of(record);
+  record.checksum = checksum_of(record, outgoing_seed_);
   std::size_t sent = send(bytes_of(record), payload);
   std::size_t kept = 0;
   for (const ByteView part : {ByteView{bytes_of(record)}, payload}) {
@@ -35,8 +35,8 @@ std::optional<DirectStream::Incoming> DirectStream::front() {
   wire::DirectRecord record;
   if (front_ || !fill_to(sizeof(record))) return front_;
   std::memcpy(&record, &(*incoming_)[read_start_], sizeof(record));
-  is_broken_ |=
-      record.checksum != checksum_of(record) || record.length > wire::direct_payload_limit;
+  is_broken_ |= record.checksum != checksum_of(record, incoming_seed_) ||
+                record.length > wire::direct_payload_limit;
   if (!fill_to(sizeof(record) + record.length)) return std::nullopt;
   const ByteView payload =
       ByteView{*incoming_}.subspan(read_start_ + sizeof(record), record.length);

@@ -17,7 +17,11 @@ class DirectStream {
     ByteView payload;
   };
 
-  DirectStream(DirectSockets& sockets, std::size_t place) : sockets_(sockets), place_(place) {}
+  DirectStream(DirectSockets& sockets, const wire::DirectNotice& opened)
+      : sockets_(sockets),
+        place_(opened.place),
+        outgoing_seed_(opened.outgoing_seed),
+        incoming_seed_(opened.incoming_seed) {}
 
   [[nodiscard]] bool is_broken() const { return is_broken_; }
 
@@ -49,6 +53,8 @@ class DirectStream {
 
   DirectSockets& sockets_;
   std::size_t place_;
+  std::uint32_t outgoing_seed_;
+  std::uint32_t incoming_seed_;
   bool may_have_more_ = true;
   std::optional<Incoming> front_;
   std::size_t read_start_ = 0;

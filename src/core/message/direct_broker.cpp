@@ -1,6 +1,8 @@
 // How a direct connection is opened and closed.
 #include "core/message/direct_broker.hpp"
 
+#include "base/checksum.hpp"
+
 namespace orrery::core {
 namespace {
 
@@ -12,6 +14,10 @@ constexpr std::uint32_t ticks_to_connect = 2s / tick_interval;
 constexpr std::uint32_t ticks_until_idle = 10s / tick_interval;
 /// A connection's id must fit into a DirectNumber's sequence.
 constexpr std::uint32_t most_offers = (1U << 30) - 1;
+
+std::uint32_t seed_for(std::uint32_t connection, Incarnation writer, Incarnation reader) {
+  return checksum(bytes_of(reader), checksum(bytes_of(writer), connection));
+}
 
 }  // namespace
 
@@ -59,6 +65,7 @@ void DirectBroker::connected(wire::MachineId machine, std::uint32_t id, HandOver
       environment_.host.kept_sends_of(*connection->endpoint->session, *connection->place);
   connection->kept->reset();
   schedule_check();
+  const Incarnation own = directory_.find(connection->endpoint->id)->incarnation;
   notify(*connection, {.event = DirectEvent::opened,
                        .peer = connection->peer,
                        .capacity = static_cast<std::uint32_t>(2 * capacity()),
@@ -66,7 +73,9 @@ void DirectBroker::connected(wire::MachineId machine, std::uint32_t id, HandOver
                        .serial = last_serial_,
                        .round_trip = std::min(parts_.sender.round_trip_to(directory_[machine]),
                                               Duration{long_round_trip}),
-                       .connection = id});
+                       .connection = id,
+                       .outgoing_seed = seed_for(id, own, connection->incarnation),
+                       .incoming_seed = seed_for(id, connection->incarnation, own)});
 }
 
 void DirectBroker::tick() {

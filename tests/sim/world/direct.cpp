@@ -148,8 +148,11 @@ void Direct::damage(std::vector<std::byte>& bytes, ByteView head) {
   bytes[world_.random().below(bytes.size())] ^= std::byte{1} << world_.random().below(8);
   if (world_.direct_bug != Bug::skips_checksum || head.size() != sizeof(wire::DirectRecord)) return;
   auto record = take<wire::DirectRecord>(head).value();
+  // A CRC changes by the same bits whatever it has started from.
+  const auto sum = [&] { return checksum(bytes_of(record).subspan(sizeof(record.checksum))); };
+  record.checksum ^= sum();
   record.payload_checksum = checksum(ByteView{bytes}.subspan(sizeof(record)));
-  record.checksum = checksum(bytes_of(record).subspan(sizeof(record.checksum)));
+  record.checksum ^= sum();
   copy_bytes(bytes.data(), bytes_of(record));
 }
 
