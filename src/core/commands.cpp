@@ -30,7 +30,7 @@ bool Engine::command(Endpoint& endpoint, ByteView record) {
     case CommandKind::leave: return decode<LeaveCommand>(endpoint, record);
     case CommandKind::close_contexts: return decode<CloseContextsCommand>(endpoint, record);
     case CommandKind::break_groups: return decode<BreakGroupsCommand>(endpoint, record);
-    case CommandKind::flush: sender_.ack_requests().ask_all(); return true;
+    case CommandKind::flush: return decode<FlushCommand>(endpoint, record);
     default: return matchers_command(endpoint, kind, record);
   }
 }
@@ -70,8 +70,13 @@ bool Engine::decode(Endpoint& endpoint, ByteView record) {
   if constexpr (std::is_same_v<Command, wire::SendCommand>) {
     if (command->direct.count != 0 && !direct_broker_.is_first_to_bring(endpoint, command->direct))
       return true;
+    if (!endpoint.sending) return refuse(endpoint, command->request, command->peer);
     if (!execute(endpoint, *command, record)) return false;
   } else {
+    if constexpr (std::is_same_v<Command, wire::AccessCommand>) {
+      if (!endpoint.sending && command->mode < wire::AccessMode::close_context)
+        return refuse(endpoint, command->request, command->peer);
+    }
     if (!execute(endpoint, *command)) return false;
   }
   if constexpr (requires { command->buffer; }) {
@@ -79,6 +84,12 @@ bool Engine::decode(Endpoint& endpoint, ByteView record) {
     request.posted = Stamp(environment_.now);
     if constexpr (requires { command->context; }) request.context = command->context;
   }
+  return true;
+}
+
+bool Engine::refuse(Endpoint& endpoint, wire::RequestId request, wire::PeerId peer) {
+  if (!Endpoints::begin(endpoint, request)) return false;
+  endpoints_.fail(endpoint, request, Cause::closed, peer);
   return true;
 }
 
@@ -290,6 +301,12 @@ bool Engine::execute(Endpoint& endpoint, const wire::StatisticsCommand& command)
 bool Engine::execute(Endpoint& endpoint, const wire::StopReceivingCommand&) {
   environment_.host.note_departure(endpoint.id);
   lifecycle_.set_receiving(endpoint, false);
+  return true;
+}
+
+bool Engine::execute(Endpoint& endpoint, const wire::FlushCommand& command) {
+  sender_.ack_requests().ask_all();
+  if (command.is_last != 0) endpoint.sending = false;
   return true;
 }
 

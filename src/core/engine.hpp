@@ -226,6 +226,8 @@ class Engine final : LinkObserver {
   void start_held_operations();
   bool execute(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy = {});
   bool report_last_word(Endpoint& endpoint, const wire::AccessCommand& command);
+  /// For a send or access that comes after the endpoint's last.
+  bool refuse(Endpoint& endpoint, wire::RequestId request, wire::PeerId peer);
   bool take_shortcut(Endpoint& sender, const wire::SendCommand& command, ByteView copy);
   bool execute(Endpoint& endpoint, const wire::CancelCommand& command);
   bool execute(Endpoint& endpoint, const wire::AccessCommand& command);
@@ -238,6 +240,7 @@ class Engine final : LinkObserver {
   bool execute(Endpoint& endpoint, const wire::AcknowledgeCommand& command);
   bool execute(Endpoint& endpoint, const wire::StatisticsCommand& command);
   bool execute(Endpoint& endpoint, const wire::StopReceivingCommand& command);
+  bool execute(Endpoint& endpoint, const wire::FlushCommand& command);
   bool execute(Endpoint& endpoint, const wire::LeaveCommand& command);
   bool execute(Endpoint& endpoint, const wire::WatchCommand& command);
   bool execute(Endpoint& endpoint, const wire::DrainedCommand& command);

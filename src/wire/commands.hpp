@@ -74,6 +74,9 @@ struct SendCommand {
 /// A flush has begun to wait for the `buffered` sends so far. It has no completion.
 struct FlushCommand {
   CommandKind kind = CommandKind::flush;
+  /// It is that of a leave, and is taking long. Later sends and accesses fail with `closed`, and
+  /// peers are told that no more messages will come.
+  std::uint8_t is_last = 0;
 };
 
 enum class ReceiveMode : std::uint8_t { take, peek, claim };

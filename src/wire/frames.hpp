@@ -248,6 +248,7 @@ enum class MemberState : std::uint8_t {
   left,
   left_earlier,            ///< Only ever in a roster, for a leaver that has a successor.
   left_under_predecessor,  ///< The same for one that has never attached to the speaker.
+  done_sending,  ///< Only in a frame: it is present, but leaving, and no further message will come.
 };
 
 /// The state of one of the speaker's endpoints. It comes after all that the endpoint sent before.

@@ -30,6 +30,9 @@ namespace orrery::core {
 struct RequestRecord {
   /// The Resolver has those that are `held`, and those `cancelled` or `abandoned` there.
   enum class Place : std::uint8_t { none, sender, puller, elsewhere, held, cancelled, abandoned };
+
+  [[nodiscard]] bool is_with_resolver() const { return place >= Place::held; }
+
   Place place = Place::none;
   PoolIndex index = no_index;
   Context context;
@@ -132,6 +135,8 @@ struct Endpoint {
   wire::Owner owner;
   bool alive = true;
   bool receiving = true;
+  bool sending = true;           ///< Until the last flush of its leave.
+  MachineSet told_of_last_send;  ///< Since they were last told anything else about it.
   std::optional<wire::RequestId> leave_request;
   Notice leave_notice;  ///< Its own, so that a later leave on this machine does not hold it up.
   LeaveDeadline leave_deadline;
@@ -147,8 +152,8 @@ struct Endpoint {
   /// The origin of each of those that is of a write.
   std::map<wire::SliceId, wire::PeerId> stranded_writers;
   WithheldReports withheld;
-  /// The machines whose rosters have left it out, as a write or atomic of theirs may yet land. Its
-  /// origin may have seen that operation fail.
+  /// The machines that are not told of its return or leave, as a write or atomic of theirs may yet
+  /// land. Its origin may have seen that operation fail.
   std::set<wire::MachineId> untold_of_return;
 
   std::vector<RequestRecord> requests;

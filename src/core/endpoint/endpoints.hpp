@@ -145,9 +145,11 @@ class Endpoints final : CopyClient {
         seat_of(endpoint).member.state == wire::MemberState::stopped) {
       return Cause::self_stopped;
     }
-    if (member->state != wire::MemberState::left) return cause_of(member->state);
-    // What a leaver had sent has gone with this endpoint's last agent, which `peer_left` would
-    // hide.
+    return member->state != wire::MemberState::left ? cause_of(member->state)
+                                                    : cause_for_leaver(endpoint, peer);
+  }
+  /// What it had sent may have gone with this endpoint's last agent, which `peer_left` would hide.
+  static Cause cause_for_leaver(Endpoint& endpoint, wire::PeerId peer) {
     const Quarantine* own = endpoint.quarantine(endpoint.id);
     const bool untold = own != nullptr && own->cause == Cause::agent_lost && !own->acknowledged;
     return untold || endpoint.bygone_leavers.contains(peer) ? Cause::agent_lost : Cause::peer_left;

@@ -47,6 +47,10 @@ bool PeerFailures::receive(Machine& machine, const wire::MemberFrame& frame) {
   if (frame.state == MemberState::left_earlier) return receive_earlier_leave(machine, frame);
   if (frame.state == MemberState::left_under_predecessor)
     return receive_inherited_leave(machine, frame);
+  if (frame.state == MemberState::done_sending) {
+    note_last_send(machine, frame);
+    return true;
+  }
   if (cause_of(frame.state) == Cause::bad_rank) return false;
   mourn_skipped_successor(machine, frame.slot, frame.generation);
   update(machine, frame.slot,
@@ -58,6 +62,16 @@ bool PeerFailures::receive(Machine& machine, const wire::MemberFrame& frame) {
     member.failed_for_good |= frame.failed_for_good != 0;
   if (frame.state == MemberState::left) note_last_leaver(machine, frame.slot, frame.generation);
   return true;
+}
+
+void PeerFailures::note_last_send(Machine& machine, const wire::MemberFrame& frame) {
+  Member& member = machine.make_member(frame.slot);
+  if (member.incarnation != wire::incarnation_of(machine.agent_id, frame.slot, frame.generation))
+    return;
+  member.is_done_sending = true;
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    standings_.update(endpoint, {machine.id, frame.slot});
+  });
 }
 
 /// A roster names every start that has left. So one that it skips after a leaver has died.

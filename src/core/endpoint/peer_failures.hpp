@@ -69,6 +69,7 @@ class PeerFailures {
  private:
   std::vector<wire::PeerId> mark_as_lost(Machine& machine, Cause cause);
   void lose(wire::PeerId peer, Cause cause);
+  void note_last_send(Machine& machine, const wire::MemberFrame& frame);
   bool receive_earlier_leave(Machine& machine, wire::MemberFrame frame);
   bool receive_inherited_leave(Machine& machine, wire::MemberFrame frame);
   /// A launcher gives a slot away only if its tenant `has_left`.

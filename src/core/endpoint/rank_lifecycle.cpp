@@ -193,6 +193,7 @@ void RankLifecycle::stop_if_was_overdue(Endpoint& endpoint) {
 void RankLifecycle::tick(Duration gap) {
   endpoints_.for_each([&](Endpoint& endpoint) {
     endpoint.take_polls();
+    if (!endpoint.sending) tell_of_last_send(endpoint);
     SlotState& seat = endpoints_.seat_of(endpoint);
     if (!seat.absence) return;
     seat.halted || seat.awaited ? seat.absence->continues(gap) : seat.absence->begins(gap, 0ns);
@@ -230,7 +231,9 @@ void RankLifecycle::note_loss(const Machine& machine, Cause cause) {
   // A machine of another job that was never reached holds no messages, and may just have ended.
   const bool reached = directory_.in_job(machine.id) || has_sent_roster(machine);
   for (const auto& endpoint : departing_) {
-    if (!endpoint->leave_notice.give_up(machine) || cause == Cause::peer_died) continue;
+    const bool is_untold =
+        endpoint->leave_notice.give_up(machine) || endpoint->untold_of_return.contains(machine.id);
+    if (!is_untold || cause == Cause::peer_died) continue;
     endpoint->leave_deadline.note_failure();
     if (reached) note_untold(*endpoint, machine);
   }
@@ -282,9 +285,11 @@ void RankLifecycle::write_roster(Machine& machine) {
     for (const wire::LastWordFrame& word : seat.last_words) stream.append(word);
     // A machine that had no link when a rank left would take its successor for news of a death.
     std::ranges::for_each(seat.earlier_leavers, tell);
-    if (seat.member.state == MemberState::present &&
-        has_late_store_from(*seat.endpoint, machine.id)) {
-      seat.endpoint->untold_of_return.insert(machine.id);
+    if (seat.endpoint) seat.endpoint->told_of_last_send.erase(machine.id);
+    Endpoint* back =
+        seat.member.state == MemberState::present ? seat.endpoint.get() : leaver_of(seat);
+    if (back != nullptr && has_late_store_from(*back, machine.id)) {
+      back->untold_of_return.insert(machine.id);
     } else {
       tell(seat.member);
     }
@@ -297,11 +302,29 @@ void RankLifecycle::note_landing(Endpoint& endpoint) {
   const SlotState& seat = endpoints_.seat_of(endpoint);
   std::erase_if(endpoint.untold_of_return, [&](wire::MachineId machine) {
     if (has_late_store_from(endpoint, machine)) return false;
-    if (seat.endpoint.get() == &endpoint)
+    const bool has_left = leaver_of(seat) == &endpoint;
+    if (seat.endpoint.get() == &endpoint || has_left)
       links_.reply(directory_[machine], as_told(seat, seat.member));
+    if (has_left && directory_[machine].link.wanted())
+      endpoint.leave_notice.await(directory_[machine]);
     return true;
   });
   holders_.standings.release_withheld(endpoint);
+}
+
+/// The seat's last endpoint, if that is amid its leave.
+Endpoint* RankLifecycle::leaver_of(const SlotState& seat) const {
+  if (seat.member.state != MemberState::left) return nullptr;
+  if (seat.endpoint) return seat.endpoint.get();
+  const auto is_it = [&](const auto& gone) { return gone->id.slot == seat.member.slot; };
+  const auto found = std::find_if(departing_.rbegin(), departing_.rend(), is_it);
+  return found != departing_.rend() ? found->get() : nullptr;
+}
+
+/// To a machine that has lost a peer, its leave is a return too.
+bool RankLifecycle::may_tell(const SlotState& seat, const Machine& machine) const {
+  const Endpoint* leaver = leaver_of(seat);
+  return leaver == nullptr || !leaver->untold_of_return.contains(machine.id);
 }
 
 SlotState& RankLifecycle::add_seat() {
@@ -366,10 +389,28 @@ void RankLifecycle::tell_of_endpoints() {
 
 void RankLifecycle::change(SlotState& seat, MemberState state) {
   seat.member.state = state;
+  seat.endpoint->told_of_last_send = {};
   // The launcher's news of a process that was killed as it left may have come first.
   seat.member.successor_due = state == MemberState::left && seat.restart_expected ? 1 : 0;
   if (state == MemberState::left) tell_of_leave(seat);
   if (state != MemberState::left || seat.restart_expected) tell_of_change(seat);
+}
+
+/// A leave waits for the receives of its buffer-only sends, and those peers may first be waiting
+/// for other messages. Each machine is told behind all that the leaver had for it.
+void RankLifecycle::tell_of_last_send(Endpoint& leaver) {
+  wire::MemberFrame frame = endpoints_.seat_of(leaver).member;
+  if (std::exchange(frame.state, MemberState::done_sending) != MemberState::present) return;
+  for (Machine* machine : directory_.met()) {
+    if (machine->link.state != LinkState::open || leaver.told_of_last_send.contains(machine->id) ||
+        leaver.untold_of_return.contains(machine->id) ||
+        !holders_.sender.awaits_only_receives(leaver, *machine)) {
+      continue;
+    }
+    if (std::ranges::any_of(leaver.requests, &RequestRecord::is_with_resolver)) return;
+    leaver.told_of_last_send.insert(machine->id);
+    links_.reply(*machine, frame);
+  }
 }
 
 /// The leave cancels the farewells of the leaver's broken groups. Without their word of the
@@ -384,7 +425,7 @@ void RankLifecycle::tell_last_words(const Endpoint& leaver) {
     if (seat.last_words.size() == LastWords::context_limit) return;
     seat.last_words.push_back(
         {.slot = slot, .context = context, .leaver = incarnation, .blame = blame});
-    links_.tell_all_at_leisure(seat.last_words.back());
+    links_.tell_all_at_leisure(seat.last_words.back(), [](const Machine&) { return true; });
   }
 }
 
@@ -399,11 +440,14 @@ void RankLifecycle::tell_of_leave(SlotState& seat) {
     }
     detector_.announce_departure(seat.member.slot, seat.member.generation > 0);
   }
-  seat.endpoint->leave_notice = links_.tell_all_at_leisure(seat.member);
+  seat.endpoint->leave_notice = links_.tell_all_at_leisure(
+      seat.member, [&](const Machine& machine) { return may_tell(seat, machine); });
 }
 
 void RankLifecycle::tell_of_change(const SlotState& seat) {
-  for (Machine* machine : directory_.met()) links_.reply(*machine, as_told(seat, seat.member));
+  for (Machine* machine : directory_.met()) {
+    if (may_tell(seat, *machine)) links_.reply(*machine, as_told(seat, seat.member));
+  }
   // After a further endpoint's failure every machine has a link, which tells of any return.
   const wire::PeerId id{directory_.self().id, seat.member.slot};
   const bool has_failed =
@@ -425,6 +469,11 @@ void RankLifecycle::depart(Endpoint& endpoint, MemberState state, Cause cause) {
   endpoints_.direct().note_departure(endpoint);
   SlotState& seat = endpoints_.seat_of(endpoint);
   if (state == MemberState::dead) note_failure(seat, state);
+  if (state == MemberState::left && seat.member.state == MemberState::stopped) {
+    for (const Machine* machine : directory_.met()) {
+      if (has_late_store_from(endpoint, machine->id)) endpoint.untold_of_return.insert(machine->id);
+    }
+  }
   seat.liveness = {};
   seat.absence.reset();
   seat.awaited = false;

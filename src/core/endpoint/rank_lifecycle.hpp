@@ -11,7 +11,7 @@
 // counts as a stop.
 //
 // An endpoint into which a write has begun to store stays stopped, or lost to that write's machine,
-// until the write has landed.
+// until the write has landed. That machine doesn't hear of its leave before then either.
 #pragma once
 
 #include "core/endpoint/peer_failures.hpp"
@@ -87,6 +87,8 @@ class RankLifecycle {
   }
 
  private:
+  [[nodiscard]] Endpoint* leaver_of(const SlotState& seat) const;
+  [[nodiscard]] bool may_tell(const SlotState& seat, const Machine& machine) const;
   SlotState& add_seat();
   SlotState* reuse_seat();
   void welcome(SlotState& seat, wire::Owner owner, bool is_news);
@@ -94,6 +96,7 @@ class RankLifecycle {
   void note_failure(const SlotState& seat, wire::MemberState state);
   void tell_of_endpoints();
   void change(SlotState& seat, wire::MemberState state);
+  void tell_of_last_send(Endpoint& leaver);
   void tell_last_words(const Endpoint& leaver);
   void tell_of_leave(SlotState& seat);
   void tell_of_change(const SlotState& seat);

@@ -21,7 +21,8 @@ bool Watches::watch(Endpoint& endpoint, wire::PeerId peer) {
     links_.want(machine);
   }
   // The matcher has been told of any quarantine.
-  if (endpoint.quarantine(peer) == nullptr && (!may_wait || name != peer))
+  if (endpoint.quarantine(peer) == nullptr &&
+      (!may_wait || name != peer || directory_.find(peer)->is_done_sending))
     standings_.tell(endpoint, peer);
   return true;
 }

@@ -114,11 +114,11 @@ class Links {
   /// For every linked machine. Where there are many, an idle link waits up to 3.2 s for a turn, or
   /// for other traffic. When a whole job speaks at once, it would otherwise drown its own
   /// heartbeats.
-  template <typename Frame>
-  Notice tell_all_at_leisure(const Frame& frame) {
+  template <typename Frame, typename IsMeant>
+  Notice tell_all_at_leisure(const Frame& frame, IsMeant is_meant) {
     Notice notice;
     for (Machine* machine : directory_.met()) {
-      if (!machine->link.wanted()) continue;
+      if (!machine->link.wanted() || !is_meant(*machine)) continue;
       list_or_defer(*machine);
       machine->link.stream.append(frame);
       notice.await(*machine);

@@ -44,6 +44,7 @@ struct Member {
   bool foretold = false;
   /// It is no rank, and a wildcard or a collective has relied on the news for it instead of a link.
   bool watched_by_news = false;
+  bool is_done_sending = false;  ///< As wire::MemberState::done_sending says.
   /// It has left, and so have all its successors up to this one.
   std::optional<Incarnation> last_leaver;
   wire::Seniority seniority;  ///< Of a leaver.

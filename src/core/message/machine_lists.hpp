@@ -24,6 +24,10 @@ class MachineLists {
   [[nodiscard]] bool has(wire::MachineId machine) const {
     return machine.value < heads_.size() && heads_[machine.value] != no_index;
   }
+  template <typename Wanted>
+  [[nodiscard]] bool has(wire::MachineId machine, Wanted wanted) const {
+    return has(machine) && lists_.find(heads_[machine.value], wanted) != no_index;
+  }
   /// Those that are `wanted`, oldest first.
   template <typename Wanted>
   [[nodiscard]] std::vector<PoolIndex> of(wire::MachineId machine, Wanted wanted) const {

@@ -114,6 +114,16 @@ bool Sender::is_clear(wire::PeerId peer) {
   return line.under_way.sent == 0 && line.waiting.empty() && !line.held;
 }
 
+bool Sender::awaits_only_receives(const Endpoint& endpoint, const Machine& machine) const {
+  return !by_machine_.has(machine.id, [&](PoolIndex index) {
+    const Outgoing& operation = operations_[index];
+    const auto source_of = [](const auto& frame) { return frame.source; };
+    const Stage settled =
+        std::holds_alternative<wire::EnvelopeFrame>(operation.frame) ? Stage::parked : Stage::ended;
+    return std::visit(source_of, operation.frame) == endpoint.id.slot && operation.stage < settled;
+  });
+}
+
 void Sender::flush() {
   ack_requests_.flush();
   tend_held_lines();

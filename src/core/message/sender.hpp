@@ -160,6 +160,8 @@ class Sender {
   [[nodiscard]] bool has_operations_with(const Machine& machine) const {
     return by_machine_.has(machine.id);
   }
+  /// Whether all that the endpoint has unfinished with the machine is sends that wait there.
+  [[nodiscard]] bool awaits_only_receives(const Endpoint& endpoint, const Machine& machine) const;
   [[nodiscard]] std::size_t size() const { return operations_.size(); }
   [[nodiscard]] bool empty() const { return operations_.empty(); }
 

@@ -27,7 +27,7 @@ class FlushLedger {
 
   struct Flush {
     std::uint64_t count = 0;  ///< Of the sends that it covers.
-    Thread thread{};          ///< A leave has none, as it speaks for the whole endpoint.
+    Thread thread{};
     std::optional<Error> loss;
     std::atomic<bool> failed = false;  ///< Whether there is a `loss`, to be read without the lock.
   };

@@ -230,12 +230,7 @@ Result<> Session::leave() {
   constexpr Duration time_to_pass_on_blame = 250ms;
   wait_until([&] { return awaited_by_leave_ == 0; }, Deadline(time_to_pass_on_blame));
   refuse_messages();
-  // The farewell cancels what is unfinished, so no loss may cut the other sends short.
-  Result<> flushed = flush(Deadline(forever), forever, FlushLedger::Thread::none);
-  // Other members may still need the last messages of a collective that has succeeded here.
-  constexpr Duration time_for_steps = 3s;
-  wait_until([&] { return unacknowledged_steps_ == 0; },
-             Deadline(called_at + time_for_steps - Clock::now()));
+  Result<> flushed = finish_sending();
   Result<> left = say_farewell(Clock::now() - called_at, !flushed);
   watchdog_.stop();
   progress_thread_.stop();
@@ -250,6 +245,20 @@ Result<> Session::leave() {
   progress_.wake_sleepers();
   leave_result_ = std::move(flushed ? left : flushed);
   return leave_result_;
+}
+
+/// The farewell cancels what is unfinished, so no loss may cut the other sends short.
+Result<> Session::finish_sending() {
+  const Deadline usual_end(200ms);
+  Result<> flushed = flush(usual_end, forever);
+  // Other members may still need the last messages of a collective that has succeeded here.
+  const auto steps_have_ended = [&] { return unacknowledged_steps_ == 0; };
+  if (flushed && wait_until(steps_have_ended, usual_end)) return flushed;
+  // A receiver may be waiting for another message first, and must hear that none will come.
+  notify(epoch(), wire::FlushCommand{.is_last = 1});
+  Result<> rest = flush(Deadline(forever), forever);
+  wait_until(steps_have_ended, Deadline(forever));
+  return std::move(flushed || flushed.error().cause == Cause::timed_out ? rest : flushed);
 }
 
 Result<> Session::say_farewell(Duration flush_time, bool flush_failed) {

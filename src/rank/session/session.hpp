@@ -184,8 +184,7 @@ class Session final : ReportSink, TaskSink {
   [[nodiscard]] std::uint64_t news() const { return progress_.news(); }
 
   /// After a loss, it waits for the other sends for at most `patience`.
-  Result<> flush(const Deadline& deadline, Timeout patience = patience_after_loss,
-                 FlushLedger::Thread thread = FlushLedger::this_thread());
+  Result<> flush(const Deadline& deadline, Timeout patience = patience_after_loss);
   void announce(RequestState& request, std::uint64_t cookie);
   std::size_t take_finished(std::span<std::uint64_t> cookies, const Deadline& deadline);
   std::optional<PeerEvent> next_event(const Deadline& deadline);
@@ -247,6 +246,7 @@ class Session final : ReportSink, TaskSink {
   /// Returns once the agent has carried out all earlier commands, and all that it had to report
   /// before then has been read. False if it is lost instead.
   bool await_echo();
+  Result<> finish_sending();
   Result<> say_farewell(Duration flush_time, bool flush_failed);
   void fail_unfinished(Cause cause);
 

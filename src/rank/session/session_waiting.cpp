@@ -3,9 +3,9 @@
 
 namespace orrery::rank {
 
-Result<> Session::flush(const Deadline& deadline, Timeout patience, FlushLedger::Thread thread) {
+Result<> Session::flush(const Deadline& deadline, Timeout patience) {
   Lock held(lock_);
-  FlushLedger::Flush flush{.thread = thread};
+  FlushLedger::Flush flush{.thread = FlushLedger::this_thread()};
   buffered_.begin(flush);
   reports_.ask_for_direct_answers();
   if (buffered_.take_news_for_agent() && phase() == Phase::attached)

@@ -685,6 +685,14 @@ class StuckStore : public testing::TestWithParam<Store> {
   }
 
   Standing::State standing_of(const Process& other) { return origin.standings[other.id()].state; }
+  void expect_return_only_after_store(const Operation& leave) {
+    world.meets = {late_errors_in_holdups};  // The leave itself waits for the page.
+    world.run_for(3s);
+    EXPECT_EQ(standing_of(target), Standing::State::lost);
+    world.run_for(2 * slow);
+    EXPECT_TRUE(leave.done());
+    EXPECT_EQ(standing_of(target), Standing::State::returned);
+  }
 
   Simulated world{{.machines = 2, .ranks_per_machine = 2}};
   Process& target = world.rank(0);
@@ -712,6 +720,30 @@ TEST_P(StuckStore, LandsBeforeItsTargetIsBackFromAStop) {
   EXPECT_EQ(standing_of(target), Standing::State::lost);
   world.run_for(2 * slow);
   EXPECT_EQ(standing_of(target), Standing::State::returned);
+}
+
+TEST_P(StuckStore, LandsBeforeItsTargetHasLeftAfterACut) {
+  Outage& cut = world.cut({0});
+  EXPECT_EQ(world.outcome(*store), Cause::peer_unreachable);
+  world.heal(cut);
+  world.run_for(2s);
+  expect_return_only_after_store(target.leave());
+}
+
+TEST_P(StuckStore, LandsBeforeItsTargetHasLeftDuringACut) {
+  Outage& cut = world.cut({0});
+  EXPECT_EQ(world.outcome(*store), Cause::peer_unreachable);
+  const Operation& leave = target.leave();
+  world.run_for(100ms);
+  world.heal(cut);
+  expect_return_only_after_store(leave);
+}
+
+TEST_P(StuckStore, LandsBeforeItsTargetHasLeftAfterAStop) {
+  world.stop(target);
+  EXPECT_EQ(world.outcome(*store), Cause::peer_stopped);
+  world.resume(target);
+  expect_return_only_after_store(target.leave());
 }
 
 TEST_P(StuckStore, LandsBeforeItEnds) {

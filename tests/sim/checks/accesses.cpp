@@ -224,9 +224,7 @@ void AccessCheck::check_applicable(const Effect& effect, wire::Extent range) {
   timeline.require(operation.access_mode != AccessMode::compare_swap ||
                        effect.found == narrowed(operation.expected, operation),
                    "promise 3: {} swapped without finding what it expected", operation);
-  // A target that is leaving is reported back, but nobody resumes with it. Its leave ends only
-  // after the store.
-  const bool fenced = operation.lost_its_peer() && operation.region->owner->present() &&
+  const bool fenced = operation.lost_its_peer() &&
                       operation.owner->standings[operation.peer].returned_after(
                           operation.region->owner->incarnation(), operation.completed.step);
   // One that was itself stopped is told at once that its peers are back, so the target counts too.

@@ -231,8 +231,9 @@ Operation& Process::ask_statistics() {
   return post(operation, wire::StatisticsCommand{.buffer = operation.buffer});
 }
 
-void Process::begin_flush() {
-  agent_.take_command(*this, [this] { library_.submit(bytes_of(wire::FlushCommand{})); });
+void Process::begin_flush(bool is_last) {
+  const wire::FlushCommand command{.is_last = is_last};
+  agent_.take_command(*this, [=, this] { library_.submit(bytes_of(command)); });
 }
 
 void Process::stop_receiving() {

@@ -68,7 +68,7 @@ class Process {
   /// The answer goes to `last_statistics`.
   Operation& ask_statistics();
   /// Only tells the agent that a flush waits.
-  void begin_flush();
+  void begin_flush(bool is_last = false);
   void stop_receiving();
   /// As the library does after a flush that took so long.
   Operation& leave(Duration flush_time = {}, bool flush_failed = false);
