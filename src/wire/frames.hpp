@@ -75,6 +75,8 @@ struct EnvelopeFrame {
   /// The payload has stayed behind only to let others pass, or because it is not in the send pool.
   /// So it needs no receive to be fetched.
   std::uint8_t collectable = 0;
+  /// That value says that a receive's own fetch is preferred, so a collection waits for a tick.
+  static constexpr std::uint8_t collectable_later = 2;
   std::uint8_t repeats = 0;  ///< It has been sent before, and came back as `held`.
   Context context;
   Tag tag;

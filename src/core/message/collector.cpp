@@ -14,12 +14,13 @@ constexpr std::size_t spare_entries = 4096;
 }  // namespace
 
 bool Collector::add(Endpoint& endpoint, const Machine& machine, Context context,
-                    const wire::Ticket& ticket, std::uint64_t length) {
+                    const wire::Ticket& ticket, std::uint64_t length, bool waits_for_tick) {
   Route& route = routes_.try_emplace(machine.id, directory_.is_self(machine)).first->second;
   const Note note{&endpoint, ticket, context, static_cast<std::uint32_t>(length), environment_.now};
-  if (!route.notes.try_emplace(ticket.sequence, note).second) return false;
+  const auto [added, is_new] = route.notes.try_emplace(ticket.sequence, note);
+  if (!is_new) return false;
   endpoint.collecting_bytes += wire::charge_for(length);
-  queue(machine.id, route, ticket.sequence);
+  waits_for_tick ? put_off(route, added) : queue(machine.id, route, ticket.sequence);
   if (route.unasked.size() > 2 * route.notes.size() + spare_entries) {
     route.unasked.clear();
     for (const auto& [sequence, kept] : route.notes) {

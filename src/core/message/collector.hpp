@@ -33,7 +33,7 @@ class Collector {
   }
   /// False if that payload is being collected already.
   bool add(Endpoint& endpoint, const Machine& machine, Context context, const wire::Ticket& ticket,
-           std::uint64_t length);
+           std::uint64_t length, bool waits_for_tick = false);
   /// False, with nothing changed, unless the payload is being collected and the condition holds.
   bool give_way(const Machine& machine, wire::SequenceNumber sequence,
                 wire::FetchCondition condition);

@@ -156,7 +156,8 @@ void Receiver::admit(Endpoint& endpoint, Machine& machine, const wire::EnvelopeF
   parts_.admission.charge_envelope(endpoint);
   pass_on(endpoint, machine, arrival, payload);
   if (arrival.collecting != 0)
-    parts_.collector.add(endpoint, machine, arrival.context, arrival.ticket, frame.length);
+    parts_.collector.add(endpoint, machine, arrival.context, arrival.ticket, frame.length,
+                         frame.collectable == wire::EnvelopeFrame::collectable_later);
 }
 
 void Receiver::offer_pick(Endpoint& endpoint, Machine& machine, const wire::EnvelopeFrame& frame,

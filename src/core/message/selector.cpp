@@ -56,9 +56,9 @@ Choice Selector::choose(SessionId session, wire::Extent buffer, const LinkFacts&
   const bool fits_stream = link.local || buffer.length <= unasked_share(link.machines);
   if (buffer.length <= eager_limit) {
     // A proposal of pipeline would have these fetched through the control stream after all.
-    if (load == StreamLoad::backed_up) return {Protocol::pull};
+    if (load == StreamLoad::backed_up) return by_lane_if_awaited;
     if (fits_stream) return {Protocol::eager};
-    return {.protocol = Protocol::pull, .collectable = true};
+    return {.protocol = Protocol::pull, .collectable = 1};
   }
   const Thresholds thresholds = Thresholds::on(link, profile_);
   if (load == StreamLoad::idle && fits_stream && buffer.length <= thresholds.idle_eager_limit)

@@ -81,9 +81,14 @@ enum class StreamLoad : std::uint8_t { idle, busy, backed_up };
 
 struct Choice {
   Protocol protocol;
-  bool timed = false;        ///< Whether the selector wants to hear how long it took.
-  bool collectable = false;  ///< As in the envelope.
+  bool timed = false;            ///< Whether the selector wants to hear how long it took.
+  std::uint8_t collectable = 0;  ///< As in the envelope.
 };
+
+/// For a payload that is short enough to be eager, but is better off on a lane. Its send must still
+/// need no receive.
+inline constexpr Choice by_lane_if_awaited{.protocol = Protocol::pull,
+                                           .collectable = wire::EnvelopeFrame::collectable_later};
 
 class Selector {
  public:

@@ -361,7 +361,7 @@ Choice Sender::choose(const Machine& machine, const Route& route, const Outgoing
   const std::uint64_t length = operation.buffer.length;
   if (environment_.cores_to_lend >= least_spreading_cores && load == StreamLoad::busy &&
       !directory_.is_self(machine) && length >= least_spread_bytes && length <= eager_limit) {
-    return {Protocol::pull};
+    return by_lane_if_awaited;
   }
   return selector_.choose(*operation.endpoint->session, operation.buffer,
                           {directory_.is_self(machine), machine.lease.round_trip(),
@@ -420,7 +420,7 @@ void Sender::append_envelope(Machine& machine, const Route& route, const Line& l
                              PoolIndex index, ByteView copy, HeldLine::Manner manner) {
   Outgoing& operation = operations_[index];
   auto envelope = std::get<wire::EnvelopeFrame>(operation.frame);
-  bool collectable = false;
+  std::uint8_t collectable = 0;
   if (operation.abandoned) {
     envelope.proposal = Protocol::pipeline;
   } else if (operation.automatic && envelope.length > always_eager_limit) {
@@ -430,19 +430,19 @@ void Sender::append_envelope(Machine& machine, const Route& route, const Line& l
     collectable = choice.collectable;
   } else if (operation.automatic && is_one_too_many(route, envelope.length)) {
     envelope.proposal = Protocol::pull;
-    collectable = true;
+    collectable = 1;
   } else if (operation.automatic && is_in_the_way(route, envelope.length) &&
              !grace_of(operation).lasts(environment_.now)) {
     envelope.proposal = Protocol::pipeline;
-    collectable = true;
+    collectable = 1;
   }
   operation.chosen = envelope.proposal;
   const bool unwanted = line.declined || !manner.with_payload;
   if (unwanted && envelope.proposal == Protocol::eager && envelope.length > 0) {
     envelope.proposal = Protocol::pipeline;
-    collectable = true;
+    collectable = 1;
   }
-  envelope.collectable = collectable && envelope.synchronous == 0 ? 1 : 0;
+  envelope.collectable = envelope.synchronous == 0 ? collectable : 0;
   envelope.pick = manner.pick;
   const bool is_eager = envelope.proposal == Protocol::eager;
   const ByteView bytes = is_eager ? bytes_in_hand(operation, copy) : ByteView{};
