@@ -1,31 +1,72 @@
 #include "base/reserve.hpp"
 
+#include <algorithm>
 #include <array>
 #include <atomic>
-#include <memory_resource>
 #include <mutex>
 
-#include "base/bytes.hpp"
+#include "base/hole_list.hpp"
 
 namespace orrery::reserve {
 namespace {
 
-std::array<std::byte, 2 * mebibyte> storage;
-std::atomic<std::size_t> used_bytes;
-std::mutex lock;
-
-struct Pools {
-  std::pmr::monotonic_buffer_resource whole{storage.data(), storage.size(),
-                                            std::pmr::null_memory_resource()};
-  std::pmr::unsynchronized_pool_resource blocks{
-      {.max_blocks_per_chunk = 8, .largest_required_pool_block = 16 * kibibyte}, &whole};
+/// The head of a stretch of the reserve's memory. None is ever given back.
+struct alignas(std::max_align_t) Piece {
+  const Piece* earlier;
+  std::size_t bytes;
 };
 
-/// They are never destroyed, as a thread of the library may still run while the process exits.
-Pools& pools() {
-  alignas(Pools) static std::array<std::byte, sizeof(Pools)> place;
-  static Pools& made = *::new (place.data()) Pools;
-  return made;
+alignas(Piece) std::array<std::byte, 2 * mebibyte + sizeof(Piece)> first_piece;
+std::atomic<const Piece*> latest_piece;
+std::atomic<std::size_t> room;  ///< That of the holes, to be read without the lock.
+std::atomic<std::size_t> low_mark;
+std::atomic<std::size_t> spent_mark;
+
+std::mutex lock;
+constinit HoleList holes;
+std::size_t size = first_piece.size();  ///< Without what has refilled it.
+
+// These four are called under the lock.
+
+void add_piece(ByteSpan memory) {
+  latest_piece = ::new (memory.data()) Piece{latest_piece, memory.size()};
+  holes.add(memory.subspan(sizeof(Piece)));
+  room = holes.room();
+}
+
+void start_once() {
+  if (latest_piece == nullptr) add_piece(first_piece);
+}
+
+bool try_to_add_piece(std::size_t bytes) {
+  bytes = round_up(bytes, HoleList::room_unit) + sizeof(Piece);
+  void* memory = ::operator new(bytes, std::nothrow);
+  if (memory != nullptr) add_piece({static_cast<std::byte*>(memory), bytes});
+  return memory != nullptr;
+}
+
+bool try_to_refill(std::size_t mark) {
+  while (room < mark) {
+    if (!try_to_add_piece(mebibyte)) return false;
+  }
+  return true;
+}
+
+/// What was put into the reserve may stay for good, so a shortage ends by a refill from the heap.
+bool stays_below(const std::atomic<std::size_t>& mark) {
+  if (room.load(std::memory_order_relaxed) >= mark.load(std::memory_order_relaxed)) return false;
+  const std::scoped_lock held(lock);
+  return !try_to_refill(mark);
+}
+
+bool owns(const void* memory) {
+  for (const Piece* piece = latest_piece; piece != nullptr; piece = piece->earlier) {
+    if (reinterpret_cast<std::uintptr_t>(memory) - reinterpret_cast<std::uintptr_t>(piece) <
+        piece->bytes) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -33,24 +74,42 @@ Pools& pools() {
 void* allocate(std::size_t bytes) {
   if (void* memory = ::operator new(bytes, std::nothrow)) return memory;
   const std::scoped_lock held(lock);
-  void* memory = pools().blocks.allocate(bytes);
-  used_bytes += bytes;
+  start_once();
+  void* memory = holes.take(bytes);
+  if (memory == nullptr) throw std::bad_alloc();
+  room = holes.room();
   return memory;
 }
 
 void deallocate(void* memory, std::size_t bytes) noexcept {
-  const auto offset =
-      reinterpret_cast<std::uintptr_t>(memory) - reinterpret_cast<std::uintptr_t>(storage.data());
-  if (offset >= storage.size()) return ::operator delete(memory);
+  if (!owns(memory)) return ::operator delete(memory);
   const std::scoped_lock held(lock);
-  pools().blocks.deallocate(memory, bytes);
-  if ((used_bytes -= bytes) > 0) return;
-  pools().blocks.release();
-  pools().whole.release();
+  holes.add({static_cast<std::byte*>(memory), bytes});
+  room = holes.room();
+}
+
+void grow_to(std::size_t bytes) {
+  const std::scoped_lock held(lock);
+  start_once();
+  if (bytes > size && try_to_add_piece(bytes - size)) size = bytes;
+  low_mark = size / 3 * 2;
+  spent_mark = std::max<std::size_t>(size / 8, mebibyte);
 }
 
 bool is_low() {
-  return used_bytes.load(std::memory_order_relaxed) > storage.size() / 4;
+  return stays_below(low_mark);
+}
+
+bool is_spent() {
+  return stays_below(spent_mark);
+}
+
+bool could_allocate(std::size_t bytes) {
+  if (room.load(std::memory_order_relaxed) >= bytes) return true;
+  void* memory = ::operator new(bytes, std::nothrow);
+  const bool is_there = memory != nullptr;
+  ::operator delete(memory);
+  return is_there;
 }
 
 }  // namespace orrery::reserve

@@ -1,12 +1,13 @@
 // Containers that go on growing for a while after the heap has run dry.
 //
 // The library must not throw, and has to take in messages and news whether or not there is memory.
-// So these fall back on one small reserve for the whole process, whose pages are untouched until
+// So these fall back on one reserve for the whole process, whose pages are untouched until
 // then. They throw only once that is used up too.
 #pragma once
 
 #include <cstddef>
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 #include <set>
@@ -17,8 +18,15 @@ namespace orrery::reserve {
 /// The memory is aligned as for `operator new`.
 void* allocate(std::size_t bytes);
 void deallocate(void* memory, std::size_t bytes) noexcept;
-/// If so, work that can be refused should be, to leave the rest for work that can't.
+/// The reserve starts with 2 MB, and stays as it is if the heap can't spare the rest. The next two
+/// are false until this has been called, and whenever the heap can refill the reserve.
+void grow_to(std::size_t bytes);
+/// A third is used. Work that can be refused should be, to leave the rest for work that can't.
 bool is_low();
+/// An eighth is left, or 1 MB. Even work that can't be refused must wait, or it might not finish.
+bool is_spent();
+/// For work that may take more than that: whether the reserve or the heap has so much just now.
+bool could_allocate(std::size_t bytes);
 
 template <typename Value>
 struct Allocator {
@@ -52,6 +60,8 @@ template <typename Value>
 using Vector = std::vector<Value, Allocator<Value>>;
 template <typename Value>
 using Deque = std::deque<Value, Allocator<Value>>;
+template <typename Value>
+using List = std::list<Value, Allocator<Value>>;
 template <typename Value>
 using Set = std::set<Value, std::less<Value>, Allocator<Value>>;
 template <typename Key, typename Value>

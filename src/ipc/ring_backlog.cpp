@@ -6,7 +6,7 @@ void RingBacklog::append(ByteView head, ByteView tail) {
   const auto length = static_cast<std::uint32_t>(head.size() + tail.size());
   const std::size_t needed = sizeof(length) + length;
   if (blocks_.empty() || blocks_.back().capacity() - blocks_.back().size() < needed) {
-    std::vector<std::byte> block;
+    reserve::Vector<std::byte> block;
     // A long record has a block to itself, so that little of any block is wasted.
     block.reserve(needed > block_bytes / 8 ? needed : std::clamp(bytes_ / 64, needed, block_bytes));
     blocks_.push_back(std::move(block));

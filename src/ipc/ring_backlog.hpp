@@ -1,9 +1,7 @@
 // The records that wait for room in a ring, in their writer's own memory.
 #pragma once
 
-#include <list>
-#include <vector>
-
+#include "base/reserve.hpp"
 #include "ipc/ring.hpp"
 
 namespace orrery::ipc {
@@ -23,8 +21,8 @@ class RingBacklog {
   static constexpr std::size_t block_bytes = 64 * kibibyte;
 
   std::size_t bytes_ = 0;
-  std::list<std::vector<std::byte>> blocks_;  ///< Each record follows its length.
-  std::size_t moved_bytes_ = 0;               ///< Of the first block.
+  reserve::List<reserve::Vector<std::byte>> blocks_;  ///< Each record follows its length.
+  std::size_t moved_bytes_ = 0;                       ///< Of the first block.
 };
 
 }  // namespace orrery::ipc

@@ -8,6 +8,7 @@
 
 #include <atomic>
 
+#include "wire/collection_mark.hpp"
 #include "wire/direct_protocol.hpp"
 #include "wire/frames.hpp"
 #include "wire/reports.hpp"
@@ -24,6 +25,15 @@ constexpr std::uint64_t charge_for(std::uint64_t length) {
   return round_up(length, 64);
 }
 
+/// Names a send that waits for its receiver.
+struct Ticket {
+  PeerId source;
+  /// The agent's keyed hash of the rest, of the receiver, and of the link's epoch. So the agent
+  /// keeps nothing for such a send, and yet refuses a ticket that is stale or another rank's.
+  std::uint32_t proof = 0;
+  SequenceNumber sequence;
+};
+
 /// The matcher writes this in shared memory, and the agent reads it when it runs short of credit,
 /// and at its ticks. The agent charges each message that it passes on, and these counts return the
 /// credit. A message that is kept without having been charged lowers them, and they may wrap round.
@@ -35,10 +45,17 @@ struct MatcherStatus {
   static constexpr std::uint64_t bit_of(MachineId machine) {
     return std::uint64_t{1} << class_of(machine);
   }
+  static constexpr std::size_t ticket_classes = 256;
+  static std::size_t class_of(const Ticket& ticket) {
+    return (ticket.sequence.value + ticket.source.packed()) * 0x9e3779b97f4a7c15 >> 56;
+  }
 
   std::atomic<std::uint64_t> envelopes_read;
   std::atomic<std::uint64_t> envelopes_freed;
   std::atomic<std::uint64_t> bytes_freed;
+  /// Unless it is 0, the rank has memory for little more than what is on its way, and the agent
+  /// treats it as being at the cap on envelopes.
+  std::atomic<std::uint64_t> lacks_memory;
   /// Has the bit of each machine from which some waiting receive accepts messages.
   std::atomic<std::uint64_t> awaited_machines;
   /// Of the payloads that are kept. These two only serve the statistics.
@@ -56,15 +73,7 @@ struct MatcherStatus {
   mutable std::atomic<std::uint64_t> polled_machines;
   /// By place. These are written by the agent too.
   mutable std::array<DirectMarks, direct_limit> direct_marks;
-};
-
-/// Names a send that waits for its receiver.
-struct Ticket {
-  PeerId source;
-  /// The agent's keyed hash of the rest, of the receiver, and of the link's epoch. So the agent
-  /// keeps nothing for such a send, and yet refuses a ticket that is stale or another rank's.
-  std::uint32_t proof = 0;
-  SequenceNumber sequence;
+  mutable std::array<CollectionMark, ticket_classes> collection_marks;  ///< Likewise.
 };
 
 // From the agent to the matcher.
@@ -99,6 +108,7 @@ enum class Collection : std::uint8_t {
   collected,    ///< The payload follows, and its send has succeeded.
   uncollected,  ///< The payload stays with its sender.
   fetching,     ///< The agent has accepted a conditional FetchCommand, and completes that receive.
+  offered,      ///< The payload follows for the receive that has matched. A release ends its send.
 };
 
 /// Ends the collection of a payload.
@@ -255,7 +265,7 @@ struct FetchCommand {
   CommandKind kind = CommandKind::fetch;
   Protocol proposal{};
   FetchCondition condition{};
-  std::uint8_t collectable = 0;
+  std::uint8_t unused = 0;
   RequestId request;
   Ticket ticket;
   Context context;
@@ -284,7 +294,9 @@ struct FetchCommand {
 /// Asks for a collectable payload without a receive. Exactly one PayloadNotice answers.
 struct CollectCommand {
   CommandKind kind = CommandKind::collect;
-  std::array<std::uint8_t, 3> unused{};
+  /// It ends the collection that is under way instead, if there still is one.
+  std::uint8_t calls_off = 0;
+  std::uint16_t unused = 0;
   Context context;
   Ticket ticket;
   std::uint64_t length = 0;

@@ -190,6 +190,15 @@ foreach(machines 1 2)
   endforeach()
 endforeach()
 
+add_executable(rank_starved_receiver starved_receiver.cpp scarce_heap.cpp)
+target_include_directories(rank_starved_receiver PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+set_target_properties(rank_starved_receiver PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                                       ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(rank_starved_receiver PRIVATE orrery)
+add_test(NAME starved_receiver COMMAND orrery_command run --bind none --machines 2 --ranks-per-machine 2 --
+                                       $<TARGET_FILE:rank_starved_receiver>)
+set_tests_properties(starved_receiver PROPERTIES LABELS rank TIMEOUT 300)
+
 # It calls what the library doesn't export. A restart after a failed check must not pass for success.
 add_executable(rank_late_step late_step.cpp)
 set_target_properties(rank_late_step PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include "base/descriptor.hpp"
+#include "rank/memory/fault_guard.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -58,7 +59,8 @@ class PlacerTest : public testing::Test, ReportSink {
   std::vector<std::uint32_t> foreseen;
   std::atomic<std::uint32_t> progress_wanted = 0;
   SessionLock lock{progress_wanted};
-  Placer placer{*this};
+  const ipc::MemoryMap memory_map = ipc::MemoryMap::of_this_process();
+  Placer placer{*this, memory_map};
 };
 
 TEST_F(PlacerTest, OnlyTheLossOfItsSenderWaitsForAPayload) {
@@ -140,6 +142,24 @@ TEST_F(PlacerTest, ANewAgentsNewsDoesNotWaitForTheOldOnesPayload) {
   EXPECT_THAT(take_all(), ElementsAre(20, 21));
   place_next();
   EXPECT_THAT(take_all(), IsEmpty());
+}
+
+TEST_F(PlacerTest, EveryThreadFindsAShortMessagesBadBufferAtOnce) {
+  install_fault_guard();
+  const Mapping page(
+      {static_cast<std::byte*>(::mmap(nullptr, page_bytes, PROT_READ | PROT_WRITE,
+                                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0)),
+       page_bytes});
+  ASSERT_EQ(::mprotect(page.bytes().data(), page_bytes, PROT_NONE), 0);
+  const wire::CompletionReport report{
+      .request = {1}, .address = reinterpret_cast<std::uintptr_t>(page.bytes().data())};
+  for (const int advice : {MADV_NORMAL, MADV_DONTNEED}) {
+    ASSERT_EQ(::madvise(page.bytes().data(), page_bytes, advice), 0);
+    for (const Caller caller : {Caller::application, Caller::progress_thread, Caller::watchdog}) {
+      placer.set_caller(caller);
+      EXPECT_EQ(placer.place(report, bytes_of(report), sizeof(report)), Placer::Copy::bad_buffer);
+    }
+  }
 }
 
 }  // namespace

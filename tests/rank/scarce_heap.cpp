@@ -9,6 +9,7 @@ namespace {
 using namespace orrery;
 
 void* allocate(std::size_t length, std::size_t alignment) noexcept {
+  if (allocations_left_to_all.fetch_sub(1, std::memory_order_relaxed) <= 0) return nullptr;
   if (allocations_left == 0) {
     ran_dry = true;
     return nullptr;

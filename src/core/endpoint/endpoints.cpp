@@ -59,6 +59,8 @@ bool Endpoints::would_withhold(Endpoint& endpoint, wire::PeerId peer, Cause caus
 void Endpoints::attach(Endpoint& endpoint, SessionId session) {
   endpoint.session = session;
   endpoint.matcher.status = environment_.host.status_of(session);
+  for (const wire::Ticket& ticket : std::exchange(endpoint.matcher.early_collections, {}))
+    endpoint.matcher.try_to_collect(ticket);
   const ByteQueue early = std::exchange(endpoint.matcher.early_notices, {});
   ByteView rest = early.bytes();
   while (const auto lengths = take<EarlyLengths>(rest)) {

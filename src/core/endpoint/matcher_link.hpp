@@ -14,8 +14,16 @@ namespace orrery::core {
 
 /// The way to the matcher, and how far it has been told of its peers. See Standings.
 struct MatcherLink {
+  /// As in wire::CollectionMark.
+  bool try_to_collect(const wire::Ticket& ticket) {
+    const std::size_t place = wire::MatcherStatus::class_of(ticket);
+    if (status == nullptr) early_collections.push_back(ticket);
+    return status == nullptr || status->collection_marks[place].try_to_collect(fetches_read[place]);
+  }
+
   const wire::MatcherStatus* status = nullptr;  ///< Null until the process has attached.
   ByteQueue early_notices;                      ///< Those from before that, each led by its length.
+  std::vector<wire::Ticket> early_collections;  ///< Likewise, for the marks.
   bool is_briefed =
       false;  ///< Until then it is given no news, as it has no message to apply it to.
   /// Whether a NewsNotice has begun. A matcher starts like that, and its briefing ends it.
@@ -27,6 +35,8 @@ struct MatcherLink {
   std::set<wire::PeerId>
       undrained;  ///< Those that are no ranks, and of which it may keep messages.
   std::optional<std::uint64_t> ticket_key;
+  /// For each CollectionMark, the fetches that have come.
+  std::array<std::uint32_t, wire::MatcherStatus::ticket_classes> fetches_read{};
   std::uint64_t pair_notices = 0;  ///< Those that it has been sent as a receiver.
   std::uint64_t woken_at = 0;      ///< The last of those that was a wake-up without a ring.
   /// What the statistics have counted of its pair rings.
@@ -50,6 +60,7 @@ struct Credit {
   std::uint64_t envelopes = 0;
   std::uint64_t bytes = 0;
   std::uint64_t ring_capacity = 0;     ///< Of the pair rings to this endpoint.
+  bool lacks_memory = false;           ///< As in the MatcherStatus.
   bool needs_rings_back = false;       ///< A payload has not fitted beside them.
   std::set<wire::MachineId> declined;  ///< The machines that were told to send no payloads.
   std::array<std::uint16_t, wire::MatcherStatus::machine_classes> unawaited_seen{};

@@ -111,7 +111,12 @@ bool Arrivals::meet_receive(ContextQueues& queues, const wire::Arrival& arrival,
     }
     if (arrival.proposal != Protocol::eager || payload.size() != arrival.length) {
       decide(arrival, true);
-      parts_.deliveries.fetch(receive, queues.context, envelope, arrival.incarnation);
+      if (parts_.deliveries.fetch(receive, queues.context, envelope, arrival.incarnation) ==
+          Delivery::tentative) {
+        SharedBytes no_room;
+        keep_marked(receive.request, queues, parts_.messages.keep(arrival, payload, &no_room));
+        return true;
+      }
     } else {
       // For a pick, the release that follows the copy stands for the verdict.
       const Delivery outcome =
@@ -163,8 +168,8 @@ ContextStall& Arrivals::begin_stall(ContextQueues& queues) {
 
 void Arrivals::keep_marked(wire::RequestId request, ContextQueues& queues,
                            const Envelope& envelope) {
-  UnexpectedQueue& backlog = begin_stall(queues).backlog;
-  mark(request, queues, backlog, backlog.push(envelope, latest_));
+  ContextStall& stall = begin_stall(queues);
+  mark(request, queues, stall.backlog, stall.push(envelope, latest_));
   parts_.contexts.list(queues, envelope.source);
 }
 

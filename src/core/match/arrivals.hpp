@@ -37,7 +37,8 @@ class Arrivals {
                  PoolIndex message);
   /// For a message that no receive takes now.
   void keep(ContextQueues& queues, const Envelope& envelope) {
-    (queues.is_stalled() ? queues.stall->backlog : queues.unexpected).push(envelope, latest_);
+    queues.is_stalled() ? queues.stall->push(envelope, latest_)
+                        : queues.unexpected.push(envelope, latest_);
     parts_.contexts.list(queues, envelope.source);
   }
   void set_aside(ContextQueues& queues, const Envelope& envelope);

@@ -1,6 +1,15 @@
 #include "core/match/claims.hpp"
 
 namespace orrery::core {
+namespace {
+
+wire::ReceiveClaimedCommand command_of(const PendingCopy& copy) {
+  return {.request = copy.report.request,
+          .claim = copy.claim.value(),
+          .buffer = {copy.report.address, copy.room}};
+}
+
+}  // namespace
 
 void Claims::add(const PostedReceive& probe, Context context, const Envelope& envelope) {
   const PoolIndex index = claims_.add({envelope, context});
@@ -34,9 +43,7 @@ void Claims::receive(const wire::ReceiveClaimedCommand& command) {
 }
 
 void Claims::end_copy(const PendingCopy& copy, bool succeeded) {
-  const wire::ReceiveClaimedCommand command{.request = copy.report.request,
-                                            .claim = copy.claim.value(),
-                                            .buffer = {copy.report.address, copy.room}};
+  const wire::ReceiveClaimedCommand command = command_of(copy);
   Claim& claim = at(command.claim);
   claim.is_copying = false;
   if (claim.state != Claim::State::held) {
@@ -51,6 +58,13 @@ void Claims::end_copy(const PendingCopy& copy, bool succeeded) {
     }
     if (command.request == command.claim) end(command.claim);
   }
+  retry_stalled();
+}
+
+void Claims::match_again(const PendingCopy& copy) {
+  const wire::ReceiveClaimedCommand command = command_of(copy);
+  at(command.claim).is_copying = false;
+  receive(command);
   retry_stalled();
 }
 

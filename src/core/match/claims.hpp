@@ -38,6 +38,8 @@ class Claims {
   void add(const PostedReceive& probe, Context context, const Envelope& envelope);
   void receive(const wire::ReceiveClaimedCommand& command);
   void end_copy(const PendingCopy& copy, bool succeeded);
+  /// For a receive that has waited for the end of its payload's collection.
+  void match_again(const PendingCopy& copy);
   /// Starts the receives that had to wait for a copy, or for news that was withheld.
   void retry_stalled();
   /// The endpoint has stopped receiving, so all messages are dropped.

@@ -10,17 +10,28 @@ void Deliveries::show(const PostedReceive& peek, Context context, const Envelope
   output_.complete(wire::Sighting{context, envelope.source, envelope.tag}.as_end_of(peek.request));
 }
 
-void Deliveries::fetch(const PostedReceive& receive, Context context, const Envelope& envelope,
-                       Incarnation sender) {
+Delivery Deliveries::fetch(const PostedReceive& receive, Context context, const Envelope& envelope,
+                           Incarnation sender) {
   wire::CompletionReport report = describe(receive, envelope, sender);
+  const std::size_t place = wire::MatcherStatus::class_of(envelope.ticket());
+  if (envelope.collecting && !status_.collection_marks[place].try_to_match(notices_read_[place])) {
+    pending_[receive.request.value] = {report, envelope, receive.buffer.length};
+    undecided_[key_of(envelope.ticket())] = receive.request;
+    // If the mark was raised for another message, this one's notice might be long in coming.
+    output_.submit(wire::CollectCommand{.calls_off = 1,
+                                        .context = context,
+                                        .ticket = envelope.ticket(),
+                                        .length = envelope.length});
+    return Delivery::tentative;
+  }
   output_.tracer.reached(wire::Milestone::matched, {}, report, envelope.proposal,
                          envelope.sequence);
   if (envelope.orphaned) {
     report.cause = Cause::message_withdrawn;
-    return output_.complete(report);
+    output_.complete(report);
+    return Delivery::taken;
   }
   wire::FetchCommand fetch{.proposal = envelope.proposal,
-                           .collectable = envelope.collectable,
                            .request = receive.request,
                            .ticket = envelope.ticket(),
                            .context = context,
@@ -29,38 +40,45 @@ void Deliveries::fetch(const PostedReceive& receive, Context context, const Enve
                            .immediate = envelope.immediate,
                            .length = envelope.length,
                            .buffer = receive.buffer};
-  if (!envelope.collecting) return hand_over(fetch);
+  if (!envelope.collecting) {
+    hand_over(fetch);
+    return Delivery::taken;
+  }
   awaited_[receive.request.value] = {fetch};
   awaiting_[key_of(fetch.ticket)] = receive.request;
   // The payload may be far back among those that no receive waits for.
   fetch.condition = wire::FetchCondition::unless_asked_for;
   output_.host.fetch(fetch);
+  return Delivery::taken;
 }
 
 Delivery Deliveries::deliver(const PostedReceive& receive, Context context,
                              const Envelope& envelope) {
   const Incarnation sender = messages_.sender_of(envelope);
-  Delivery outcome = Delivery::taken;
-  if (envelope.at_sender) {
-    fetch(receive, context, envelope, sender);
-  } else {
-    outcome = copy(receive, envelope, sender, messages_.payload_of(envelope));
-  }
+  const Delivery outcome = envelope.at_sender
+                               ? fetch(receive, context, envelope, sender)
+                               : copy(receive, envelope, sender, messages_.payload_of(envelope));
   if (outcome == Delivery::taken) messages_.release(envelope);
   return outcome;
 }
 
 bool Deliveries::apply(const wire::PayloadNotice& notice, ByteView payload) {
+  if (notice.outcome == wire::Collection::collected)
+    ++notices_read_[wire::MatcherStatus::class_of(notice.ticket)];
   const auto entry = awaiting_.extract(key_of(notice.ticket));
   if (!entry) return false;
   const auto [fetch, is_abandoned] = awaited_.extract(entry.mapped().value).mapped();
   if (notice.outcome == wire::Collection::uncollected) {
     hand_over(fetch);
-    if (is_abandoned && !has_left_)
-      output_.submit(wire::CancelCommand{.abandon = 1, .request = fetch.request});
-  } else if (notice.outcome == wire::Collection::collected) {
+    if (is_abandoned) abandon(fetch.request);
+  } else if (notice.outcome != wire::Collection::fetching) {
     wire::CompletionReport report = fetch.report();
-    const Envelope envelope{.collecting = true, .source = report.peer};
+    const Envelope envelope{.length = fetch.length,
+                            .at_sender = true,
+                            .collecting = true,
+                            .sequence = fetch.ticket.sequence,
+                            .source = report.peer,
+                            .payload = fetch.ticket.proof};
     const Copy outcome = begin_copy(report, fetch.buffer.length, envelope, payload);
     if (outcome == Copy::bad_buffer) report.cause = Cause::bad_buffer;
     if (outcome != Copy::pending) conclude(report, envelope);
@@ -68,13 +86,21 @@ bool Deliveries::apply(const wire::PayloadNotice& notice, ByteView payload) {
   return true;
 }
 
+std::optional<PendingCopy> Deliveries::take_undecided(const wire::PayloadNotice& notice) {
+  const auto entry = undecided_.extract(key_of(notice.ticket));
+  return entry ? std::optional{take_pending(entry.mapped())} : std::nullopt;
+}
+
 /// The payload may wait for a slow page of its sender, which an abandoned receive must not.
 void Deliveries::abandon(wire::RequestId request) {
   const auto found = awaited_.find(request.value);
-  if (found == awaited_.end() || std::exchange(found->second.is_abandoned, true)) return;
-  wire::FetchCommand fetch = found->second.fetch;
-  fetch.condition = wire::FetchCondition::unless_answered;
-  output_.host.fetch(fetch);
+  if (found != awaited_.end() && !std::exchange(found->second.is_abandoned, true)) {
+    wire::FetchCommand fetch = found->second.fetch;
+    fetch.condition = wire::FetchCondition::unless_answered;
+    output_.host.fetch(fetch);
+  }
+  if (is_pending(request)) pending(request).is_abandoned = true;
+  if (!has_left_) output_.submit(wire::CancelCommand{.abandon = 1, .request = request});
 }
 
 void Deliveries::hand_over(const wire::FetchCommand& fetch) {

@@ -3,11 +3,14 @@
 //                 bytes here                        pending
 //   matched --+----------------> copied by the host -------> Matcher::copied
 //             |                          ^
-//             |  being collected         | collected
+//             |  being collected         | offered
 //             +----------------> awaits its PayloadNotice
 //             |                          | otherwise
 //             |  with the sender         v
 //             +----------------> fetched by the agent, which completes the receive
+//
+// A buffer may go bad after its post, and must then take no message whose send has succeeded. So a
+// match is only tentative if the payload may have been collected already. See wire::CollectionMark.
 #pragma once
 
 #include "core/match/context_queues.hpp"
@@ -22,7 +25,7 @@ inline MessageKey key_of(const wire::Ticket& ticket) {
   return {ticket.source.packed(), ticket.sequence.value};
 }
 
-/// A copy that the host has yet to make.
+/// A copy that the host has yet to make, or whose payload has yet to come.
 struct PendingCopy {
   wire::CompletionReport report;
   Envelope envelope;
@@ -31,6 +34,7 @@ struct PendingCopy {
   std::optional<wire::RequestId> claim;
   ContextQueues* queues = nullptr;
   UnexpectedQueue* queue = nullptr;
+  bool is_abandoned = false;
 };
 
 enum class Delivery : std::uint8_t {
@@ -41,8 +45,8 @@ enum class Delivery : std::uint8_t {
 
 class Deliveries {
  public:
-  Deliveries(MatcherOutput& output, KeptMessages& messages)
-      : output_(output), messages_(messages) {}
+  Deliveries(MatcherOutput& output, wire::MatcherStatus& status, KeptMessages& messages)
+      : output_(output), status_(status), messages_(messages) {}
 
   static wire::CompletionReport describe(const PostedReceive& receive, const Envelope& envelope,
                                          Incarnation sender) {
@@ -62,8 +66,8 @@ class Deliveries {
   /// For a payload that is in hand.
   Delivery copy(const PostedReceive& receive, const Envelope& envelope, Incarnation sender,
                 ByteView payload);
-  void fetch(const PostedReceive& receive, Context context, const Envelope& envelope,
-             Incarnation sender);
+  Delivery fetch(const PostedReceive& receive, Context context, const Envelope& envelope,
+                 Incarnation sender);
   /// Either of those for a kept message, which is released if it is taken.
   Delivery deliver(const PostedReceive& receive, Context context, const Envelope& envelope);
 
@@ -77,9 +81,11 @@ class Deliveries {
   /// Completes a receive that has used up its message, and ends a send that waits for that.
   void conclude(const wire::CompletionReport& report, const Envelope& envelope);
 
-  /// False unless a receive has matched that message.
+  /// For every such notice. False unless a receive has matched that message for good.
   bool apply(const wire::PayloadNotice& notice, ByteView payload);
-  /// Comes before the agent is told that the request is abandoned.
+  /// Ends the tentative match that has waited for that notice, if there is one.
+  std::optional<PendingCopy> take_undecided(const wire::PayloadNotice& notice);
+  /// For any request that is in no queue. The agent is told too.
   void abandon(wire::RequestId request);
   /// The agent takes no more commands.
   void note_leave() { has_left_ = true; }
@@ -92,20 +98,22 @@ class Deliveries {
     bool is_abandoned = false;
   };
 
-  static bool is_tentative(const Envelope& envelope, std::uint64_t room) {
-    return !envelope.at_sender && !envelope.collecting &&
-           std::min<std::uint64_t>(envelope.length, room) > wire::inline_limit;
+  static bool is_tentative(const Envelope& envelope) {
+    return !envelope.at_sender && envelope.length > wire::inline_limit;
   }
   Copy begin_copy(wire::CompletionReport& report, std::uint64_t room, const Envelope& envelope,
                   ByteView payload);
   void hand_over(const wire::FetchCommand& fetch);
 
   MatcherOutput& output_;
-
+  wire::MatcherStatus& status_;
   KeptMessages& messages_;
   reserve::HashMap<std::uint32_t, PendingCopy> pending_;  ///< By request, like the next.
   reserve::HashMap<std::uint32_t, Awaited> awaited_;
   reserve::HashMap<MessageKey, wire::RequestId> awaiting_;
+  reserve::HashMap<MessageKey, wire::RequestId> undecided_;  ///< These are among the pending.
+  /// For each CollectionMark, the `collected` notices that have come.
+  std::array<std::uint32_t, wire::MatcherStatus::ticket_classes> notices_read_{};
   bool has_left_ = false;
 };
 
@@ -120,9 +128,7 @@ inline Delivery Deliveries::copy(const PostedReceive& receive, const Envelope& e
     return Delivery::refused;
   }
   if (outcome == Copy::done) conclude(report, envelope);
-  return outcome == Copy::pending && is_tentative(envelope, receive.buffer.length)
-             ? Delivery::tentative
-             : Delivery::taken;
+  return outcome == Copy::pending && is_tentative(envelope) ? Delivery::tentative : Delivery::taken;
 }
 
 inline void Deliveries::conclude(const wire::CompletionReport& report, const Envelope& envelope) {
@@ -147,7 +153,7 @@ inline Deliveries::Copy Deliveries::begin_copy(wire::CompletionReport& report, s
   const Copy outcome = length > 0 ? output_.host.copy_out(report, payload, length) : Copy::done;
   if (outcome == Copy::pending) [[unlikely]] {
     pending_[report.request.value] = {report, envelope, room};
-    if (is_tentative(envelope, room)) output_.host.note_tentative(report.request);
+    if (is_tentative(envelope)) output_.host.note_tentative(report.request);
   }
   return outcome;
 }

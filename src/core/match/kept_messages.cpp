@@ -11,6 +11,7 @@ Envelope KeptMessages::keep(const wire::Arrival& arrival, ByteView payload, Shar
   Peer& peer = peers_[envelope.source];
   peer.incarnation = arrival.incarnation;
   ++peer.messages;
+  ++size_;
   if (unfilled == nullptr && (!envelope.at_sender || envelope.collectable)) {
     auto& count = status_.unawaited[wire::MatcherStatus::class_of(peer.standing.machine)];
     count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
@@ -51,6 +52,7 @@ void KeptMessages::release(const Envelope& envelope) {
   credits_.give_back(envelope.is_past_cap ? 0 : 1, envelope.at_sender ? 0 : envelope.length);
   Peer& peer = peers_[envelope.source];
   --peer.messages;
+  --size_;
   report_if_drained(peer);
 }
 

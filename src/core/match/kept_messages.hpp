@@ -50,6 +50,7 @@ class KeptMessages {
   /// Tells the agent if the peer's name is no longer needed here.
   void report_if_drained(const Peer& peer);
 
+  [[nodiscard]] std::size_t size() const { return size_; }
   /// Until the next call.
   ByteView payload_of(const Envelope& envelope) {
     return payloads_.view(envelope.payload, envelope.length);
@@ -66,6 +67,7 @@ class KeptMessages {
   wire::MatcherStatus& status_;
   Credits& credits_;
   PeerTable& peers_;
+  std::size_t size_ = 0;
   PayloadStore payloads_;
   std::uint64_t budget_bytes_;
   std::uint64_t due_bytes_ = 0;  ///< Of the payloads that are being collected.

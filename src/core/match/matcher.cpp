@@ -26,7 +26,8 @@ Matcher::Matcher(MatcherHost& host, wire::MatcherStatus& status, std::uint64_t u
     : output_{host},
       credits_(output_, status),
       receives_(output_, status, contexts_),
-      messages_(output_, status, credits_, peers_, unexpected_bytes) {}
+      messages_(output_, status, credits_, peers_, unexpected_bytes),
+      deliveries_(output_, status, messages_) {}
 
 template <typename Command>
 void Matcher::defer(const Command& command) {
@@ -110,6 +111,35 @@ void Matcher::apply(ByteView record) {
   arrive(arrival, record);
 }
 
+/// The notice may list all receives, and move a peer's messages to another queue. That is done for
+/// all the peers of one round of news together.
+std::size_t Matcher::memory_for_rare(ByteView notice) {
+  using namespace wire;
+  constexpr std::size_t bytes_per_receive = 64;
+  constexpr std::size_t bytes_per_message = 224;
+  const auto for_news_of = [&](PeerId peer) {
+    return peers_.has_messages_of(peer) ? messages_.size() * bytes_per_message : 0;
+  };
+  const std::size_t bytes = receives_.size() * bytes_per_receive;
+  switch (static_cast<ReportKind>(notice.front())) {
+    case ReportKind::standing: {
+      const auto standing = read<StandingNotice>(notice);
+      const bool may_move_some = standing.quarantine != Cause::none || peers_.has_quarantined();
+      return bytes + (may_move_some ? for_news_of(standing.peer) : 0);
+    }
+    case ReportKind::discard: return bytes + for_news_of(read<DiscardNotice>(notice).peer);
+    case ReportKind::orphan: return bytes + for_news_of(read<OrphanNotice>(notice).peer);
+    case ReportKind::interruption:
+      return bytes + for_news_of(read<InterruptionNotice>(notice).peer);
+    default: return bytes;
+  }
+}
+
+bool Matcher::has_message_for(const wire::ReceiveCommand& command) {
+  return contexts_.find(command.context) != nullptr &&
+         contexts_[command.context].has_message_for(as_posted(command, 0).pattern);
+}
+
 void Matcher::list_messages(std::size_t most, Instant now,
                             absl::FunctionRef<void(const wire::Pending&)> visit) const {
   const auto has_messages = [](const ContextQueues& queues) { return !queues.unexpected.empty(); };
@@ -174,7 +204,8 @@ bool Matcher::start(const wire::ReceiveCommand& command, std::optional<Cause> mi
   if (queues.spares(receive.pattern)) [[unlikely]] {
     begin_to_wait(queues, receive);
     queues.stall->receives.push_back({receive.request, receive.order});
-    if (command.waits == 0) queues.stall->probes.push_back({receive.request, receive.order});
+    if (command.waits == 0)
+      queues.stall->probes.push_back({{receive.request, receive.order}, Cause::no_message});
     if (!obstacle_to_waiting(queues, receive)) watch_sources(command);
   } else if (const PoolIndex found = queues.unexpected.find(receive.pattern); found != no_index) {
     arrivals_.hand_over(receive, queues, queues.unexpected, found);
@@ -182,6 +213,11 @@ bool Matcher::start(const wire::ReceiveCommand& command, std::optional<Cause> mi
     output_.fail(command.request, obstacle->cause, obstacle->peer);
   } else if (const bool may_have_left = watch_sources(command); command.waits != 0) {
     begin_to_wait(queues, receive);
+  } else if (miss == Cause::no_message && searcher_.is_searching()) {
+    // There is room, but the machines have yet to send what they hold back.
+    receives_.note_poll(receive.pattern);
+    begin_to_wait(queues, receive);
+    searcher_.cancel(receives_.find(command.request), Cause::no_message);
   } else if (miss || (!may_have_left && !searcher_.is_searching())) {
     receives_.note_poll(receive.pattern);
     output_.fail(command.request, miss.value_or(Cause::no_message), command.source);
@@ -218,8 +254,7 @@ void Matcher::start(const wire::CancelCommand& command) {
     receives_.note_poll(position.receive().pattern);
     return command.abandon != 0 ? searcher_.drop(position) : searcher_.cancel(position);
   }
-  if (command.abandon != 0) deliveries_.abandon(command.request);
-  output_.submit(command);
+  command.abandon != 0 ? deliveries_.abandon(command.request) : output_.submit(command);
 }
 
 void Matcher::start(const wire::EnrollCommand& command) {
@@ -273,7 +308,9 @@ void Matcher::apply_rare(ByteView record) {
   switch (static_cast<ReportKind>(record.front())) {
     case ReportKind::payload: {
       const auto notice = read<PayloadNotice>(record);
-      return sends_.apply(notice, record);
+      sends_.apply(notice, record);
+      if (const auto copy = deliveries_.take_undecided(notice)) stalls_.match_again(*copy);
+      return;
     }
     case ReportKind::recall: return sends_.apply(read<RecallNotice>(record));
     case ReportKind::news: return apply(read<NewsNotice>(record));

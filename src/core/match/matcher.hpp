@@ -24,7 +24,7 @@ namespace orrery::core {
 
 class Matcher {
  public:
-  /// `status` must be all zeroes. `unexpected_bytes` is the agent's setting.
+  /// No other matcher may have had `status`. `unexpected_bytes` is the agent's setting.
   Matcher(MatcherHost& host, wire::MatcherStatus& status, std::uint64_t unexpected_bytes);
   Matcher(const Matcher&) = delete;
   Matcher& operator=(const Matcher&) = delete;
@@ -59,6 +59,18 @@ class Matcher {
   }
   /// The agent has completed a request with an error.
   void note_failure(const wire::CompletionReport& report) { claims_.note_failure(report); }
+
+  /// About the most memory that the notice could take, if that grows with what is waiting, or else
+  /// 0. A matcher that runs out of memory is unsound, so the host must see to that first.
+  [[nodiscard]] std::size_t memory_for(ByteView notice) {
+    const auto kind = static_cast<wire::ReportKind>(notice.front());
+    return kind >= wire::ReportKind::standing && kind <= wire::ReportKind::search
+               ? memory_for_rare(notice)
+               : 0;
+  }
+  /// Whether a message is here that the receive accepts.
+  bool has_message_for(const wire::ReceiveCommand& command);
+  [[nodiscard]] bool is_receiving() const { return arrivals_.is_receiving(); }
 
   /// Visits about `most` of the oldest messages that wait for a receive. Their slots are not set.
   void list_messages(std::size_t most, Instant now,
@@ -97,6 +109,7 @@ class Matcher {
   /// True if the agent has just been asked about a peer.
   bool watch_sources(const wire::ReceiveCommand& command);
   void watch_members(Context context);
+  std::size_t memory_for_rare(ByteView notice);
   void apply_rare(ByteView record);
   void apply(const wire::NewsNotice& notice);
   void apply(const wire::SearchNotice& notice);
@@ -118,7 +131,7 @@ class Matcher {
   Contexts contexts_;
   WaitingReceives receives_;
   KeptMessages messages_;
-  Deliveries deliveries_{output_, messages_};
+  Deliveries deliveries_;
   Claims claims_{output_, peers_, messages_, deliveries_};
   Searcher searcher_{output_, peers_, contexts_, receives_};
   MatcherParts parts_{output_,   peers_,      contexts_, receives_,

@@ -1,6 +1,7 @@
 // The matcher's way out, which all its parts share.
 #pragma once
 
+#include "base/invariant.hpp"
 #include "core/match/matcher_host.hpp"
 #include "core/match/tracer.hpp"
 
@@ -17,6 +18,7 @@ struct MatcherOutput {
     host.complete(report);
   }
   void fail(wire::RequestId request, Cause cause, wire::PeerId peer, std::uint64_t value = 0) {
+    ORRERY_INVARIANT(cause != Cause::none);
     complete({.cause = cause, .request = request, .peer = peer, .value = value});
   }
 

@@ -146,8 +146,7 @@ void PeerNews::empty_out(ContextQueues& queues, Cause cause, std::uint64_t value
   for (const PoolIndex index : queues.posted.all())
     parts_.receives.fail({&queues, index}, cause, value);
   queues.for_all_messages([&](UnexpectedQueue& queue) {
-    for (const Envelope& envelope : queue.take_if([](const Envelope&) { return true; }))
-      drop(queues, queue, envelope, cause, value);
+    while (!queue.empty()) drop(queues, queue, queue.take(queue.oldest()), cause, value);
   });
 }
 

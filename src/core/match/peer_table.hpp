@@ -17,7 +17,9 @@ struct Peer {
   std::uint32_t messages = 0;     ///< Those that are kept.
   std::uint32_t set_aside = 0;    ///< Of those, but without the claimed ones.
   PoolIndex claims = no_index;    ///< The oldest of those that have had one of its messages.
-  Cause last_removal{};     ///< Why news has last taken its messages from the receivable ones.
+  /// Why news has last taken its messages from the receivable ones. A copy may outlast the record
+  /// of its sender, so a new one has a cause too.
+  Cause last_removal = Cause::peer_unreachable;
   bool is_watched = false;  ///< Whether a WatchCommand for it is still in force.
 };
 
@@ -53,6 +55,10 @@ class PeerTable {
   }
 
   [[nodiscard]] auto all() const { return peers_ | std::views::values; }
+  [[nodiscard]] bool has_messages_of(wire::PeerId peer) const {
+    const auto found = peers_.find(peer.packed());
+    return found != peers_.end() && found->second.messages > 0;
+  }
   [[nodiscard]] bool has_quarantined() const { return quarantined_ > 0; }
   /// Those whose loss fails wildcard receives.
   [[nodiscard]] const reserve::Set<wire::PeerId>& lost() const { return lost_; }

@@ -5,7 +5,7 @@ namespace {
 
 using Position = WaitingReceives::Position;
 
-/// Any further cancel takes effect at once.
+/// Any further cancel takes effect at once. Those of probes and claims have as many more.
 constexpr std::size_t pending_cancel_limit = 256;
 /// This is half a second. A machine that has not looked by then may be paused or cut off.
 constexpr std::uint32_t ticks_for_a_cancel = 10;
@@ -30,7 +30,9 @@ void Searcher::finish_cancels(IsDue is_due) {
     const Position position = receives_.find(cancel.request, cancel.order);
     if (position.queues == nullptr) return true;
     if (!is_due(cancel, position)) return false;
-    receives_.fail(position, Cause::cancelled);
+    if (position.receive().mode == wire::ReceiveMode::take ||
+        !leaves_to_stall(position, cancel.cause))
+      receives_.fail(position, cancel.cause);
     return true;
   });
 }
@@ -107,12 +109,25 @@ wire::MachineId Searcher::distrust(wire::PeerId source) {
   return machine;
 }
 
-void Searcher::cancel(Position position) {
+bool Searcher::leaves_to_stall(Position position, Cause cause) {
+  const PostedReceive& receive = position.receive();
+  if (receive.is_dropped || !position.queues->owes_message_to(receive.pattern)) return false;
+  ContextStall& stall = *position.queues->stall;
+  const ContextStall::Cancel cancel{{receive.request, receive.order}, cause, stall.pushes};
+  receive.mode == wire::ReceiveMode::take ? stall.cancels.push_back(cancel)
+                                          : stall.probes.push_back(cancel);
+  return true;
+}
+
+void Searcher::cancel(Position position, Cause cause) {
   const PostedReceive& receive = position.receive();
   if (std::ranges::find(cancels_, receive.order, &Entry::order) != cancels_.end()) return;
-  if (search_awaited_by(receive) == nullptr || cancels_.size() == pending_cancel_limit)
-    return receives_.fail(position, Cause::cancelled);
-  cancels_.push_back({.request = receive.request, .order = receive.order});
+  if (leaves_to_stall(position, cause)) return;
+  const bool is_probe = receive.mode != wire::ReceiveMode::take && !receive.is_dropped;
+  if (search_awaited_by(receive) == nullptr ||
+      cancels_.size() >= (is_probe ? 2 : 1) * pending_cancel_limit)
+    return receives_.fail(position, cause);
+  cancels_.push_back({.request = receive.request, .cause = cause, .order = receive.order});
   if (!std::exchange(awaits_tick_, true)) output_.submit(wire::EchoCommand{.at_tick = 1});
 }
 

@@ -45,8 +45,9 @@ class Searcher {
   /// No receive may take a pick of the source's machine until then. Returns that machine.
   wire::MachineId distrust(wire::PeerId source);
 
-  /// Ends a receive that waits, now or once the machines have looked for it.
-  void cancel(WaitingReceives::Position position);
+  /// Ends a receive that waits, now or once it has been offered all that a stall or the machines
+  /// keep from it. Whatever says that there is no message must pass here, unless neither can.
+  void cancel(WaitingReceives::Position position, Cause cause = Cause::cancelled);
   /// The same for one that must take no message meanwhile.
   void drop(WaitingReceives::Position position);
   /// Comes before a message is matched that may have been sent after a cancel. A probe or claim is
@@ -82,10 +83,12 @@ class Searcher {
   };
   struct Entry {
     wire::RequestId request;
-    std::uint32_t ticks = 0;  ///< For a cancel.
+    std::uint16_t ticks = 0;  ///< For a cancel, like the next.
+    Cause cause{};
     std::uint64_t order = 0;
   };
 
+  static bool leaves_to_stall(WaitingReceives::Position position, Cause cause);
   void begin(const wire::SearchNotice& notice);
   static void begin_series(Search& search);
   void tell(wire::MachineId machine, Search& search);

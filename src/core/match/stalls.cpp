@@ -14,6 +14,21 @@ void Stalls::copied(wire::RequestId request, bool succeeded, ByteView payload) {
   end(copy, succeeded);
 }
 
+void Stalls::match_again(const PendingCopy& copy) {
+  const wire::RequestId request = copy.report.request;
+  if (copy.claim) {
+    parts_.claims.match_again(copy);
+  } else if (copy.queue->marked() == no_index) {
+    end(copy, false);
+  } else {
+    copy.queues->stall->is_copying = false;
+    arrivals_.hand_over({.buffer = {copy.report.address, copy.room}, .request = request},
+                        *copy.queues, *copy.queue, copy.queue->marked());
+    catch_up(*copy.queues);
+  }
+  if (copy.is_abandoned) parts_.deliveries.abandon(request);
+}
+
 void Stalls::retry() {
   for (const PendingCopy& copy : std::exchange(withheld_, {})) end(copy, false);
 }
@@ -24,6 +39,7 @@ void Stalls::end(const PendingCopy& copy, bool succeeded) {
     parts_.messages.release(copy.queue->take(message));
     parts_.deliveries.conclude(copy.report, copy.envelope);
   } else if (message != no_index) {
+    copy.queue->mark(no_index);
     parts_.output.fail(copy.report.request, Cause::bad_buffer, copy.report.peer);
   } else if (arrivals_.is_receiving() && parts_.peers[copy.report.peer].standing.is_withheld != 0) {
     return withheld_.push_back(copy);
@@ -55,6 +71,7 @@ void Stalls::catch_up(ContextQueues& queues) {
       arrivals_.hand_over(receives.take(position), queues, queues.unexpected, found);
   }
   while (!stall.is_copying && !stall.backlog.empty()) {
+    end_cancels_before_backlog(stall);
     const PoolIndex oldest = stall.backlog.oldest();
     const Envelope& envelope = stall.backlog[oldest];
     if (const PoolIndex found = queues.posted.find(envelope.source, envelope.tag);
@@ -69,11 +86,24 @@ void Stalls::catch_up(ContextQueues& queues) {
   const reserve::Unique<ContextStall> ended = std::move(queues.stall);
   // A leaver's last messages may have kept receives from failing, and have gone to others.
   if (ended->has_spared_receives) news_.fail_hopeless_receives(queues);
-  for (const ContextStall::Receive& probe : ended->probes) {
-    const auto position = receives.find(probe.request, probe.order);
-    if (position.queues != nullptr) receives.fail(position, Cause::no_message);
-  }
   for (const wire::MachineId machine : ended->bypassed) parts_.searcher.look_again(machine);
+  const auto carry_out = [&](const ContextStall::Cancel& cancel) {
+    const auto position = receives.find(cancel.receive.request, cancel.receive.order);
+    if (position.queues != nullptr) parts_.searcher.cancel(position, cancel.cause);
+  };
+  std::ranges::for_each(ended->cancels, carry_out);
+  std::ranges::for_each(ended->probes, carry_out);
+}
+
+/// Those that came before every message that is left.
+void Stalls::end_cancels_before_backlog(ContextStall& stall) {
+  const std::uint64_t offered = stall.pushes - stall.backlog.size();
+  for (; !stall.cancels.empty() && stall.cancels.front().pushes <= offered;
+       stall.cancels.pop_front()) {
+    const ContextStall::Cancel& cancel = stall.cancels.front();
+    const auto position = parts_.receives.find(cancel.receive.request, cancel.receive.order);
+    if (position.queues != nullptr) parts_.receives.fail(position, cancel.cause);
+  }
 }
 
 }  // namespace orrery::core

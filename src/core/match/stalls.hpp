@@ -2,7 +2,9 @@
 //
 // A buffer may have gone bad since its post, and must then take no long message whose send has
 // succeeded. So such a copy is tentative: the message stays in its queue, and nothing else matches
-// in that context until the outcome is known. Losses, leaves and cancels do not wait.
+// in that context until the outcome is known. So is the match of a message whose payload may have
+// been collected, until its notice. Losses, leaves and drops do not wait. A cancel does if its
+// receive accepts a message that is here.
 //
 //             a long copy is pending              Matcher::copied
 //   matching ------------------------> stalled ------------------> catching up --> matching
@@ -20,6 +22,8 @@ class Stalls {
 
   /// As `Matcher::copied`.
   void copied(wire::RequestId request, bool succeeded, ByteView payload);
+  /// For a receive that has waited for the end of its payload's collection.
+  void match_again(const PendingCopy& copy);
   /// For the receives that had to wait for news which was withheld.
   void retry();
 
@@ -28,6 +32,7 @@ class Stalls {
   /// The receive takes no other message, as that might not cover what the copy has left behind.
   void fail_without_message(const PendingCopy& copy);
   void catch_up(ContextQueues& queues);
+  void end_cancels_before_backlog(ContextStall& stall);
 
   MatcherParts parts_;
   Arrivals& arrivals_;

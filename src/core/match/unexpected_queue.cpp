@@ -32,6 +32,13 @@ PoolIndex UnexpectedQueue::find_waiting(wire::PeerId source, wire::SequenceNumbe
   return sequences_->find(envelopes_, source, sequence);
 }
 
+bool UnexpectedQueue::has_unmarked(const Pattern& pattern) {
+  PoolIndex index = find(pattern);
+  while (index != no_index && (index == marked_ || !accepts(pattern, index)))
+    index = arrivals_.after(index);
+  return index != no_index;
+}
+
 std::optional<PoolIndex> UnexpectedQueue::step_towards(const Pattern& pattern) {
   last_shape_ = pattern.shape();
   if (empty()) return no_index;
@@ -54,7 +61,7 @@ std::optional<PoolIndex> UnexpectedQueue::walk(const Pattern& pattern) {
     next = arrivals_.after(next);
   walk_ = {pattern, next};
   walked_ += passed;
-  if (passed > 0) extend_draft(indexing_step);
+  if (passed > 0 && !reserve::is_low()) extend_draft(indexing_step);
   return passed < walking_step ? std::optional{next} : std::nullopt;
 }
 

@@ -49,6 +49,8 @@ class UnexpectedQueue {
   /// One envelope may be marked. The mark is `no_index` once that has been taken.
   void mark(PoolIndex index) { marked_ = index; }
   [[nodiscard]] PoolIndex marked() const { return marked_; }
+  /// Whether the pattern accepts any other.
+  bool has_unmarked(const Pattern& pattern);
   [[nodiscard]] PoolIndex oldest() const { return arrivals_.oldest(); }
 
   /// Removes the envelopes that are `wanted`, and returns them oldest first.

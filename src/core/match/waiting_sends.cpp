@@ -4,12 +4,12 @@ namespace orrery::core {
 
 void WaitingSends::apply(const wire::PayloadNotice& notice, ByteView payload) {
   const bool is_recalled = recalled_.erase(key_of(notice.ticket)) > 0;
+  const bool is_matched = deliveries_.apply(notice, payload);
   if (Envelope* claimed = claims_.end_collection(notice.ticket))
     return messages_.end_collection(*claimed, payload);
-  const Found found =
-      deliveries_.apply(notice, payload) ? Found{} : find(notice.context, notice.ticket);
+  const Found found = is_matched ? Found{} : find(notice.context, notice.ticket);
   if (found.queue == nullptr) return credits_.give_back(0, payload.size());
-  if (is_recalled && payload.empty())
+  if (is_recalled && payload.empty() && found.index != found.queue->marked())
     return messages_.drop(found.queue->take(found.index), Cause::cancelled);
   found.queue->change(found.index,
                       [&](Envelope& envelope) { messages_.end_collection(envelope, payload); });

@@ -87,7 +87,7 @@ class Admission {
     return std::min(room_under_cap(endpoint), unread_limit - endpoint.credit.unread);
   }
   [[nodiscard]] std::uint64_t room_under_cap(const Endpoint& endpoint) const {
-    return room_beside_rings(endpoint, ring_capacity_);
+    return endpoint.credit.lacks_memory ? 0 : room_beside_rings(endpoint, ring_capacity_);
   }
   [[nodiscard]] std::uint64_t room_beside_rings(const Endpoint& endpoint,
                                                 std::uint64_t capacity) const;

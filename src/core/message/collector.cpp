@@ -149,7 +149,7 @@ Collector::Notes::iterator Collector::end(Route& route, Notes::iterator note, Co
   endpoints_.notify(
       *ended.target,
       wire::PayloadNotice{.outcome = outcome, .context = ended.context, .ticket = ended.ticket},
-      payload, outcome == Collection::uncollected);
+      payload, outcome == Collection::uncollected || outcome == Collection::offered);
   return route.notes.erase(note);
 }
 
@@ -190,7 +190,7 @@ void Collector::ask(Machine& machine, Route& route) {
                                          .reach = note.length});
 }
 
-/// Ends the note. False if the payload has come in vain.
+/// Ends the note, or puts it off. False unless the send has succeeded.
 bool Collector::store(Machine& machine, Route& route, Notes::iterator note, ByteView payload) {
   Endpoint& target = *note->second.target;
   const wire::Ticket ticket = note->second.ticket;
@@ -204,6 +204,14 @@ bool Collector::store(Machine& machine, Route& route, Notes::iterator note, Byte
   }
   if (!admission_.fits(target, payload.size())) {
     do_without_room(route, note);
+    return false;
+  }
+  if (note->second.is_matched) {
+    end(route, note, Collection::offered, payload);
+    return false;
+  }
+  if (!target.matcher.try_to_collect(ticket)) {
+    put_off(route, note);
     return false;
   }
   end(route, note, Collection::collected, payload);

@@ -3,10 +3,11 @@
 //
 //            room in the windows          the payload has come, and fits
 //   noted --------------------> asked --------------------------------> collected
+//     |                          +--> offered, if a receive has matched by then
 //     +--------------------------+--> given way to the fetch of a receive
 //     +--------------------------+--> uncollected: dropped, recalled, or no room in the budget
 //
-// Each of the three ends sends the matcher its one PayloadNotice. The sender doesn't end a send
+// Each of the four ends sends the matcher its one PayloadNotice. The sender doesn't end a send
 // whose payload is on its way, so each payload is answered, even if its note has ended.
 #pragma once
 

@@ -6,6 +6,8 @@ bool Rendezvous::execute(Endpoint& endpoint, const wire::FetchCommand& command) 
   if (command.proposal > Protocol::pipeline) return false;
   Machine* machine = tickets_.machine_of(endpoint, command.ticket);
   const wire::SequenceNumber sequence = command.ticket.sequence;
+  if (command.condition == wire::FetchCondition::unless_asked_for)
+    ++endpoint.matcher.fetches_read[wire::MatcherStatus::class_of(command.ticket)];
   if (command.condition != wire::FetchCondition::always &&
       (machine == nullptr || !collector_.give_way(*machine, sequence, command.condition))) {
     return true;
@@ -33,7 +35,6 @@ bool Rendezvous::execute(Endpoint& endpoint, const wire::FetchCommand& command) 
                  .target = command.buffer.part(0, std::min(command.length, command.buffer.length)),
                  .report = report,
                  .sequence = sequence,
-                 .left_behind = command.collectable != 0 && command.length <= wire::inline_limit,
                  .is_left_to_ranks = pair_broker_.begin_transfer(endpoint, command)});
   return true;
 }
@@ -41,6 +42,12 @@ bool Rendezvous::execute(Endpoint& endpoint, const wire::FetchCommand& command) 
 bool Rendezvous::execute(Endpoint& endpoint, const wire::CollectCommand& command) {
   if (command.length == 0 || command.length > wire::payload_limit) return false;
   const Machine* machine = tickets_.machine_of(endpoint, command.ticket);
+  if (command.calls_off != 0) {
+    const wire::SequenceNumber sequence = command.ticket.sequence;
+    if (machine != nullptr)
+      collector_.abort(endpoint, {machine->id, command.ticket.source.slot}, sequence, sequence);
+    return true;
+  }
   // The matcher drops a message from before a loss when it reads of that.
   const Quarantine* loss = endpoint.quarantine(directory_.peer_named(command.ticket.source));
   const bool is_doomed = loss != nullptr && command.ticket.sequence <= loss->returned_at;

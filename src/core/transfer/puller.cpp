@@ -309,7 +309,7 @@ void Puller::answer_source(Transfer& transfer, Protocol protocol) {
                wire::FinishFrame{.cause = cause, .protocol = protocol, .sequence = pull.sequence});
 }
 
-void Puller::finish(PoolIndex index, ByteView payload) {
+void Puller::finish(PoolIndex index) {
   Transfer& transfer = transfers_[index];
   Pull& pull = transfer.pull;
   Machine& machine = directory_[pull.report.peer.machine];
@@ -333,8 +333,7 @@ void Puller::finish(PoolIndex index, ByteView payload) {
     if (pull.purpose == Pull::Purpose::read)
       pull.report.cause = as_seen_by_origin(pull.report.cause);
     pull.report.protocol = protocol;
-    endpoints_.complete(*pull.endpoint, pull.report,
-                        transfer.failure == Cause::none ? payload : ByteView{});
+    endpoints_.complete(*pull.endpoint, pull.report);
   }
   if (Route& route = route_from(machine.id); route.awaited == index) route.end_stall();
   pull.endpoint = nullptr;

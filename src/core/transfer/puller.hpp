@@ -33,8 +33,6 @@ struct Pull {
   wire::SequenceNumber sequence;  ///< Of the send or write.
   Key key;  ///< Of the region that is read, or of the local one that is written.
   std::uint64_t source_offset = 0;
-  /// Whether it is of a short message that would have come eagerly, but for a backlog.
-  bool left_behind = false;
   /// The two ranks copy it through their pair ring, and nothing is fetched before `take_over`.
   bool is_left_to_ranks = false;
 };
@@ -278,7 +276,7 @@ class Puller final : CopyClient {
   void settle(Route& route, wire::SliceId id, Cause cause);
   void review(PoolIndex index);
   void answer_source(Transfer& transfer, Protocol protocol);
-  void finish(PoolIndex index, ByteView payload = {});
+  void finish(PoolIndex index);
 
   Environment& environment_;
   Directory& directory_;

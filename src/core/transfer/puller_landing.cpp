@@ -8,14 +8,7 @@ void Puller::place(Route& route, wire::SliceId id, ByteView payload, SharedBytes
   const Slice slice = route.slices.extract(id).mapped();
   retire(route, id, slice);
   const Transfer& transfer = transfers_[slice.transfer];
-  const Pull& pull = transfer.pull;
   if (transfer.failure != Cause::none || payload.empty()) return review(slice.transfer);
-  // Such a payload goes with the completion, as an eager one does. Writing each by itself would
-  // slow the agent down just when it has a backlog.
-  if (pull.left_behind && payload.size() == pull.target.length &&
-      endpoints_.passes_payload(*pull.endpoint, payload.size())) {
-    return finish(slice.transfer, payload);
-  }
   land(slice.transfer, slice.range.offset, payload, std::move(shared));
 }
 

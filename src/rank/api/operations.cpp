@@ -66,6 +66,7 @@ Result<Completion> look(GroupState& group, wire::ReceiveMode mode, Rank from, Ta
   if (gave_up) group.session().cancel(state);
   auto found = probe.wait();
   if (gave_up && !found && found.error().cause == Cause::cancelled) {
+    if (group.session().is_starved()) return error(Operation::probe, out_of_memory, from);
     found.error().cause = Cause::no_message;
   }
   // It counts as a test, so that a thread which probes in a loop gives up its core.

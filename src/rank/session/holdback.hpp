@@ -8,11 +8,11 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <list>
 #include <set>
 #include <variant>
 #include <vector>
 
+#include "base/reserve.hpp"
 #include "wire/reports.hpp"
 
 namespace orrery::rank {
@@ -55,9 +55,9 @@ class Holdback {
   bool must_wait(const wire::PeerReport& report);
   void note(std::set<wire::PeerId>& peers, wire::PeerId peer);
 
-  std::list<Entry> entries_;
+  reserve::List<Entry> entries_;
   std::size_t reports_ = 0;
-  std::list<Entry> spare_;  ///< The last payload's memory, for the next.
+  reserve::List<Entry> spare_;  ///< The last payload's memory, for the next.
 
   // What the entries imply for later reports. It is kept up only while some report is held.
   std::set<wire::PeerId> told_of_;    ///< News of these is held, so all else about them is too.

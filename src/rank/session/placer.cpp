@@ -28,18 +28,22 @@ wire::Extent memory_of(wire::Extent buffer) {
 /// its blocks, or be spread so widely that asking would cost more than waking the progress thread.
 bool may_have_absent_page(wire::Extent buffer) {
   const wire::Extent memory = memory_of(buffer);
-  std::array<unsigned char, 8192> flags;
-  const std::uint64_t lead = memory.address % static_cast<std::uint64_t>(::getpagesize());
-  const std::uint64_t pages = (lead + memory.length) / page_bytes + 1;
-  if (pages > flags.size()) return true;
-  const std::span resident = std::span{flags}.first(pages);
-  std::ranges::fill(resident, 1);
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  if (::mincore(reinterpret_cast<void*>(memory.address - lead), lead + memory.length,
-                resident.data()) != 0) {
-    return wire::is_packed(buffer.address);
+  if (memory.length > 32 * mebibyte) return true;
+  // The caller's stack may be small.
+  std::array<unsigned char, 512> flags;
+  const auto page = static_cast<std::uint64_t>(::getpagesize());
+  const std::uint64_t end = memory.address + memory.length;
+  for (std::uint64_t start = memory.address / page * page; start < end;
+       start += flags.size() * page) {
+    const std::uint64_t length = std::min(end - start, flags.size() * page);
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    if (::mincore(reinterpret_cast<void*>(start), length, flags.data()) != 0)
+      return wire::is_packed(buffer.address);
+    const auto is_absent = [](unsigned char flag) { return (flag & 1) == 0; };
+    if (std::ranges::any_of(std::span{flags}.first(round_up(length, page) / page), is_absent))
+      return true;
   }
-  return std::ranges::any_of(resident, [](unsigned char page) { return (page & 1) == 0; });
+  return false;
 }
 
 bool copy_to(std::uint64_t address, ByteView bytes) {
@@ -59,11 +63,37 @@ bool Placer::place_chunk(std::uint64_t address, ByteView bytes) const {
 /// Without memory to keep the payload in, any thread copies it at once.
 Placer::Copy Placer::place(const wire::CompletionReport& report, ByteView payload,
                            std::size_t length, bool is_matchers) {
-  if ((caller_ != Caller::application || may_be_slow({report.address, length})) &&
+  const bool is_final = is_matchers && payload.size() <= wire::inline_limit;
+  if (may_wait({report.address, length}, is_final) &&
       holdback_.add_payload(report, payload, length, is_matchers)) {
     return Copy::pending;
   }
   return copy_to(report.address, payload.first(length)) ? Copy::done : Copy::bad_buffer;
+}
+
+/// Whether the copy is left pending. If that `is_final` for its message, a bad buffer must show
+/// now. A copy into one fails without waiting for a page that has lost its rights.
+bool Placer::may_wait(wire::Extent buffer, bool is_final) {
+  if (caller_ == Caller::application && !may_be_slow(buffer)) return false;
+  if (!is_final) return true;
+  // A no may be about the holes between the blocks, and reading the map's text would take too long.
+  if (wire::is_packed(buffer.address)) {
+    return caller_ == Caller::watchdog ||
+           memory_map_.ask(memory_of(buffer), ipc::Use::write).value_or(false);
+  }
+  if (caller_ == Caller::progress_thread && is_quick(buffer)) return false;
+  return memory_map_.allows(buffer, ipc::Use::write).value_or(true);
+}
+
+/// Halos often lie side by side, and one question to the kernel then does for several.
+bool Placer::is_quick(wire::Extent buffer) {
+  if (buffer.address >= resident_.address &&
+      resident_.holds(buffer.address - resident_.address, buffer.length))
+    return true;
+  if (may_have_absent_page(buffer)) return false;
+  const std::uint64_t lead = buffer.address % page_bytes;
+  resident_ = {buffer.address - lead, round_up(lead + buffer.length, page_bytes)};
+  return true;
 }
 
 /// A post touches the first `wire::inline_limit` of its buffer. So the kernel is asked about a

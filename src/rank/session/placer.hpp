@@ -1,12 +1,14 @@
 // Gets payloads into their buffers, and passes reports on once that can't put them out of order.
 //
 // An application's thread copies at once, under the session's lock, unless it may meet a slow page.
-// All other payloads are left to the progress thread, which copies without the lock.
+// So does the progress thread for a short message, which the matcher can't take back later if its
+// buffer has gone bad. All other payloads are left to that thread, and copied without the lock.
 #pragma once
 
 #include <mutex>
 
 #include "core/match/matcher_host.hpp"
+#include "ipc/memory_map.hpp"
 #include "rank/session/holdback.hpp"
 #include "rank/session/session_lock.hpp"
 
@@ -38,10 +40,14 @@ class Placer {
   /// It passes the outcome of one of the matcher's copies on to that.
   using Copied = absl::FunctionRef<void(wire::RequestId, bool succeeded, ByteView payload)>;
 
-  explicit Placer(ReportSink& sink) : sink_(sink) {}
+  Placer(ReportSink& sink, const ipc::MemoryMap& memory_map)
+      : sink_(sink), memory_map_(memory_map) {}
 
   /// It is the application, except between two calls of this.
-  void set_caller(Caller caller) { caller_ = caller; }
+  void set_caller(Caller caller) {
+    caller_ = caller;
+    resident_ = {};
+  }
   [[nodiscard]] Caller caller() const { return caller_; }
 
   // As `PairHost::is_resident` and `write_buffer`. Both fail for the watchdog.
@@ -85,9 +91,13 @@ class Placer {
 
  private:
   [[nodiscard]] bool may_be_slow(wire::Extent buffer);
+  bool may_wait(wire::Extent buffer, bool is_final);
+  bool is_quick(wire::Extent buffer);
   bool holds(const wire::CompletionReport& report);
 
   ReportSink& sink_;
+  const ipc::MemoryMap& memory_map_;
+  wire::Extent resident_;  ///< Pages that the present caller has found to be so.
   Caller caller_ = Caller::application;
   bool has_unjudged_ = false;
   bool places_in_vain_ = false;

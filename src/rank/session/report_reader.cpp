@@ -6,16 +6,27 @@
 #include "rank/layout/packing.hpp"
 
 namespace orrery::rank {
+namespace {
+
+/// A third holds a full budget of payloads. The rest is for what the agent may accept before it
+/// hears of a shortage: another budget, and the envelopes that a rank may have yet to read.
+std::uint64_t reserve_for(std::uint64_t unexpected_bytes) {
+  const std::uint64_t budget = std::min<std::uint64_t>(unexpected_bytes, 64 * mebibyte);
+  return std::min(3 * budget + 12 * mebibyte, address_space_limit() / 16);
+}
+
+}  // namespace
 
 ReportReader::ReportReader(ipc::Channel& channel, SessionLock& lock, const Descriptor& socket,
-                           CommandWriter& commands, ReportSink& sink)
+                           CommandWriter& commands, const ipc::MemoryMap& memory_map,
+                           ReportSink& sink)
     : channel_(channel),
       lock_(lock),
       socket_(socket),
       commands_(commands),
       sink_(sink),
       ring_(channel.reports),
-      placer_(sink),
+      placer_(sink, memory_map),
       status_(channel.status) {
   publish_position();
 }
@@ -23,6 +34,7 @@ ReportReader::ReportReader(ipc::Channel& channel, SessionLock& lock, const Descr
 void ReportReader::start(const wire::AttachReply& agent) {
   ring_ = ipc::RingReader(channel_.reports);
   status_.start_over();
+  reserve::grow_to(reserve_for(agent.unexpected_bytes));
   core::MatcherHost& host = *this;
   core::PairHost& pair_host = *this;
   if (!found_memory_for([&] { matcher_.emplace(host, channel_.matcher, agent.unexpected_bytes); }))
@@ -49,7 +61,44 @@ void ReportReader::end_matcher() {
   pairs_.reset();
   neighbour_pools().clear();
   matcher_.reset();
+  is_starved_ = false;
   publish_position();
+}
+
+/// An endpoint that has stopped receiving keeps nothing, so it can always leave.
+bool ReportReader::finds_memory(std::size_t further_bytes) {
+  const bool is_low = reserve::is_low();
+  tell_agent_of_memory(is_low);
+  const bool is_enough = !(is_low && reserve::is_spent()) &&
+                         (further_bytes == 0 || reserve::could_allocate(further_bytes));
+  if (is_enough || !matcher_->is_receiving()) return true;
+  is_starved_ = true;
+  bytes_awaited_ = further_bytes;
+  publish_position();
+  return false;
+}
+
+void ReportReader::tell_agent_of_memory(bool is_low) {
+  std::atomic<std::uint64_t>& told = channel_.matcher.lacks_memory;
+  if ((told.load(std::memory_order_relaxed) != 0) != is_low) told = is_low ? 1 : 0;
+}
+
+void ReportReader::review_memory() {
+  tell_agent_of_memory(reserve::is_low());
+  if (!is_starved() || !finds_memory(bytes_awaited_)) return;
+  is_starved_ = false;
+  publish_position();
+  lock_.call_progress_thread();
+}
+
+/// A claim keeps its message, and takes more memory.
+bool ReportReader::has_message_for(const wire::ReceiveCommand& command) {
+  if (command.mode == wire::ReceiveMode::claim && reserve::is_spent()) return false;
+  bool has_one = false;
+  run_matcher([&] {
+    has_one = !(is_starved() && matcher_->defers()) && matcher_->has_message_for(command);
+  });
+  return has_one;
 }
 
 /// A matcher that has run out of memory is unsound. The agent takes the hang-up for this endpoint's
@@ -88,12 +137,15 @@ void ReportReader::read(Caller caller) {
   run_matcher([&] {
     for (std::size_t count = 0; count < batch_records; ++count) {
       if (caller == Caller::progress_thread && count > 0 && placer_.has_work()) break;
-      const ByteView record = ring_.read();
+      ipc::RingReader reader = ring_;
+      const ByteView record = reader.read();
+      if (!record.empty() && !finds_memory(matcher_->memory_for(record))) return;
+      ring_ = reader;
       if (record.empty()) break;
       take_record(record);
     }
-    if (caller == Caller::application) pairs_->receiver().poll();
-    if (caller == Caller::progress_thread) pairs_->receiver().poll(1);
+    if (caller != Caller::watchdog && finds_memory())
+      pairs_->receiver().poll(caller == Caller::application && !lacks_memory() ? SIZE_MAX : 1);
   });
   placer_.set_caller(Caller::application);
   ring_.release();
@@ -120,7 +172,9 @@ bool ReportReader::send_directly(wire::SendCommand& command, ByteView payload, b
 std::size_t ReportReader::read_directly(Caller caller, Instant now) {
   std::size_t count = 0;
   placer_.set_caller(caller);
-  run_matcher([&] { count = direct_->poll(now, caller == Caller::application ? SIZE_MAX : 1); });
+  run_matcher([&] {
+    if (finds_memory()) count = direct_->poll(now, caller == Caller::application ? SIZE_MAX : 1);
+  });
   placer_.set_caller(Caller::application);
   if (placer_.has_work()) settle(caller);
   return count;

@@ -6,6 +6,10 @@
 //                 |               | payloads and completions
 //                 |  reports      v
 //                 +----------> Placer --> ReportSink
+//
+// The agent has acknowledged what is in its ring, so none of that may be lost for want of memory.
+// It goes into the reserve. If that runs low, the agent holds the senders back, and if it is spent
+// all the same, the reader starves: it leaves the records where they are until there is memory.
 #pragma once
 
 #include "core/match/direct_connections.hpp"
@@ -31,7 +35,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
 
   /// `socket` is the one to the present agent.
   ReportReader(ipc::Channel& channel, SessionLock& lock, const Descriptor& socket,
-               CommandWriter& commands, ReportSink& sink);
+               CommandWriter& commands, const ipc::MemoryMap& memory_map, ReportSink& sink);
 
   /// For each agent in turn. Their rings are at the same address.
   void start(const wire::AttachReply& agent);
@@ -39,7 +43,9 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   void stop();
 
   /// Whether `read` has anything to do. Any thread may poll this.
-  [[nodiscard]] bool has_input() const { return has_reports() || pair_words_.has_record(); }
+  [[nodiscard]] bool has_input() const {
+    return has_reports() || (pair_words_.has_record() && !is_starved());
+  }
   /// The same for the agent's ring alone.
   [[nodiscard]] bool has_reports() const {
     return ipc::Ring::poll(*polled_word_.load(std::memory_order_acquire));
@@ -57,6 +63,18 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   /// For looking at what is yet to be read.
   [[nodiscard]] ipc::RingReader ring_reader() const { return ring_; }
 
+  /// Any thread may ask these two.
+  [[nodiscard]] bool is_starved() const { return is_starved_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool lacks_memory() const {
+    return is_starved() || channel_.matcher.lacks_memory.load(std::memory_order_relaxed) != 0;
+  }
+  /// Ends either state if there is memory again.
+  void review_memory();
+  /// While memory is short, only a receive that can free some is let in, or a look at its message.
+  bool has_memory_for(const wire::ReceiveCommand& command) {
+    return (!reserve::is_low() && !is_starved()) || has_message_for(command);
+  }
+
   template <ForMatcher Command>
   void execute(const Command& command) {
     run_matcher([&] {
@@ -65,6 +83,9 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
     });
     if (placer_.has_work()) [[unlikely]] {
       settle(Caller::application);
+    }
+    if (is_starved()) [[unlikely]] {
+      review_memory();
     }
   }
   /// These two are as the matcher's. Without one, nothing is heard.
@@ -126,6 +147,10 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
       give_up();
     }
   }
+  bool has_message_for(const wire::ReceiveCommand& command);
+  /// Comes before each step that takes something in, which may need so much beyond the usual.
+  bool finds_memory(std::size_t further_bytes = 0);
+  void tell_agent_of_memory(bool is_low);
   void give_up();
   void end_matcher();
   void take_record(ByteView record);
@@ -163,6 +188,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   }
 
   alignas(cache_line_bytes) std::atomic<std::uint32_t*> polled_word_;
+  std::atomic<bool> is_starved_ = false;
   core::PolledWords pair_words_;
 
   alignas(cache_line_bytes) ipc::Channel& channel_;
@@ -173,6 +199,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   ipc::RingReader ring_;
   std::atomic<bool> traces_ = false;
   std::atomic<bool> has_run_ = false;
+  std::size_t bytes_awaited_ = 0;  ///< While it starves, the `further_bytes` that it lacks.
   Placer placer_;
   StatusWriter status_;
   std::optional<core::Matcher> matcher_;  ///< Without it, nothing is read.

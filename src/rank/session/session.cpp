@@ -209,7 +209,7 @@ bool Session::await_echo() {
     const Lock again(lock_);
     has_lost_agent = phase() == Phase::orphaned || epoch() != asked_in;
     // After a farewell the agent takes no command, and the leave may be waiting for this thread.
-    return has_lost_agent || phase() != Phase::attached || reports_.has_heard(echo);
+    return has_lost_agent || phase() != Phase::attached || reports_.has_heard(echo) || is_starved();
   };
   wait_until(is_decided, Deadline(forever));
   return !has_lost_agent;

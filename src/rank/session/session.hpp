@@ -119,6 +119,8 @@ class Session final : ReportSink, TaskSink {
   void await_backlog() {
     if (channel_->reports_wait.load() != 0) await_echo();
   }
+  /// Whether messages may lie unread for want of memory. The wait above doesn't cover those.
+  [[nodiscard]] bool is_starved() const { return reports_.is_starved(); }
   void cancel(RequestState& request, bool abandon = false);
   /// Ends a handle's ownership, once nothing can touch the buffer. May destroy the session.
   void drop(RequestState& request);
@@ -405,7 +407,7 @@ class Session final : ReportSink, TaskSink {
   Enrolled enrolled_;
   std::mutex leave_mutex_;
   Result<> leave_result_;  ///< Under that mutex.
-  ReportReader reports_{*channel_, lock_, attachment_.socket, commands_, *this};
+  ReportReader reports_{*channel_, lock_, attachment_.socket, commands_, memory_map_, *this};
   ProgressEngine progress_{parts(), *this};
   Waits waits_{parts(), channel_.lending_board(), progress_};
   BackgroundWork background_{parts(), progress_, waits_};

@@ -37,8 +37,9 @@ template <Plain Command>
 inline RequestState& Session::admit_and_submit(const Intent& intent, Command& command,
                                                ByteSpan copy) {
   Refusal refusal = admit(intent);
-  if (is_receive<Command> && !refusal && !intent.urgent && reserve::is_low())
-    refusal = out_of_memory;
+  if constexpr (is_receive<Command>) {
+    if (!refusal && !intent.urgent && !reports_.has_memory_for(command)) refusal = out_of_memory;
+  }
   if constexpr (requires { command.context; }) {
     if (!refusal && is_of_broken_group(intent, command.context)) refusal = {Cause::peer_returned};
   }

@@ -18,12 +18,13 @@ void Session::check_idle_rings() {
 
 bool Session::try_to_tend() {
   if (!reports_.has_input() && !reports_.has_stale_list() && disturbances() == disturbances_told_ &&
-      copies_seen_ == 0) {
+      copies_seen_ == 0 && !reports_.lacks_memory()) {
     return true;
   }
   const Lock held(lock_, std::try_to_lock);
   if (!held) return false;
   if (phase() != Phase::attached) return true;
+  reports_.review_memory();
   const std::uint64_t copy = reports_.placer().placing() ? reports_.placer().copies() : 0;
   if (std::exchange(copies_seen_, copy) == copy && copy != 0) {
     for (std::size_t count = 0; count < ring_records && reports_.ring_reader().ready();

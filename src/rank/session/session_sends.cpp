@@ -30,6 +30,9 @@ bool is_short(ByteView data) {
 [[gnu::flatten]] Route Session::try_ring(const Intent& intent, const wire::SendCommand& command,
                                          ByteView data) {
   if (reports_.has_reports()) progress_.drain();
+  // The peer's loss may be among the reports that are still unread.
+  if (channel_->reports_wait.load(std::memory_order_relaxed) != 0 || is_starved())
+    return Route::agent;
   const Refusal refusal = intent.buffered ? admit_copy(intent, data.size()) : admit(intent);
   if (refusal || is_of_broken_group(intent, command.context) || reports_.pairs() == nullptr)
     return Route::agent;

@@ -83,12 +83,16 @@ const Attachment* Watchdog::attach_again() {
   const wire::EndpointAddress former = session_.identity().address;
   std::array stop{pollfd{stop_event_.get(), POLLIN}};
   for (Duration pause = 10ms; !poll_for(stop, pause); pause = std::min(2 * pause, 2 * heartbeat)) {
-    auto attachment =
-        attach(placement_, memory_,
-               {.settings = former.settings,
-                .former = former,
-                .has_stopped_receiving = [this] { return session_.has_stopped_receiving(); },
-                .interrupt = stop_event_.get()});
+    std::optional<Attachment> attachment;
+    found_memory_for([&] {
+      auto made =
+          attach(placement_, memory_,
+                 {.settings = former.settings,
+                  .former = former,
+                  .has_stopped_receiving = [this] { return session_.has_stopped_receiving(); },
+                  .interrupt = stop_event_.get()});
+      if (made) attachment = std::move(*made);
+    });
     if (!attachment) continue;
     mark_.emplace(attachment->channel().rank_death);
     return session_.adopt(std::move(*attachment));

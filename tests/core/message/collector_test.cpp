@@ -77,7 +77,7 @@ TEST(Collector, NorDoThoseThatAreSetAsideBehindOneThatIsDropped) {
   EXPECT_EQ(std::ranges::count_if(sends, &Operation::succeeded), count);
 }
 
-TEST(Collector, PayloadsThatReceivesFetchGoWithTheirCompletions) {
+TEST(Collector, ReceivesFetchThePayloadsThatStayedBehind) {
   Backlog world;
   std::vector<Operation*> receives(count);
   for (Operation*& receive : receives)
@@ -85,7 +85,6 @@ TEST(Collector, PayloadsThatReceivesFetchGoWithTheirCompletions) {
   world.run_for(200ms);
   EXPECT_EQ(std::ranges::count_if(receives, &Operation::succeeded), count);
   EXPECT_EQ(world.succeeded(), count);
-  EXPECT_EQ(world.rank(1).agent().writes(), 0);
 }
 
 TEST(Collector, ItKeepsWithinTheBudget) {
@@ -135,6 +134,31 @@ TEST(Collector, AfterACutJustTheMessagesOfSendsThatSucceededAreLeft) {
     for (const std::size_t rank : {0, 1}) catch_up(world.rank(rank));
     EXPECT_LT(world.succeeded(), count);
     EXPECT_EQ(world.receive_all(), world.succeeded());
+  }
+}
+
+/// The receiver reads its notices at once, or only once some or all of the payloads have come.
+TEST(Collector, ABadBufferTakesNoMessageWhoseSendSucceeds) {
+  for (const Duration absence : {0ms, 3ms, 20ms, 200ms}) {
+    Simulated world({.machines = 2, .network = {.latency = 50us, .bytes_per_microsecond = 12}});
+    Process& sender = world.rank(0);
+    Process& receiver = world.rank(1);
+    world.talk(sender, receiver);
+    for (Tag tag; tag.value < count; ++tag.value)
+      receiver.receive(sender.id(), {.length = length, .tag = tag, .unmapped = true});
+    std::vector<Operation*> sends;
+    for (Tag tag; tag.value < count; ++tag.value)
+      sends.push_back(&sender.send(receiver.id(), {.length = length, .tag = tag, .pooled = false}));
+    world.stop(receiver);
+    world.run_for(absence);
+    world.resume(receiver);
+    world.run_for(500ms);
+    for (const Operation* send : sends) {
+      ASSERT_TRUE(send->done());
+      const Wanted again{.length = length, .tag = send->tag, .waits = false};
+      EXPECT_EQ(world.outcome(receiver.receive(sender.id(), again)) == Cause::none,
+                send->succeeded());
+    }
   }
 }
 

@@ -58,6 +58,16 @@ TEST_F(LateMatcher, SendersAreHeldOnceItHasTooMuchToRead) {
   EXPECT_EQ(world.outcome(held, 5ms), Cause::none);
 }
 
+TEST_F(LateMatcher, SoTheyAreWhileItLacksMemoryUnlessAReceiveWaits) {
+  receiver.library().status.lacks_memory = 1;
+  world.run_for(100ms);
+  const Operation& held = sender.send(receiver.id(), {.tag = {1}});
+  EXPECT_EQ(world.outcome(held, 200ms), Cause::timed_out);
+  world.talk(sender, receiver);
+  receiver.library().status.lacks_memory = 0;
+  EXPECT_EQ(world.outcome(held, 100ms), Cause::none);
+}
+
 TEST_F(LateMatcher, TheFirstProbeOfAPeerThatHasLeftSaysSo) {
   ASSERT_EQ(world.outcome(neighbour.leave()), Cause::none);
   const Wanted probe{.mode = wire::ReceiveMode::peek, .waits = false};

@@ -197,5 +197,16 @@ TEST(RandomPolling, KeepsTheOrderAndFindsEachMessage) {
   }
 }
 
+TEST_F(Polling, WithALittleRoomAProbeOrClaimThatDoesNotWaitStillFindsItsMessage) {
+  sender.send(receiver.id(), {.tag = {1}});
+  world.run_for(100ms);
+  for (const ReceiveMode mode : {ReceiveMode::peek, ReceiveMode::claim}) {
+    world.run_for(200ms);
+    ASSERT_TRUE(receiver.receive(wire::any_peer, {.tag = filler}).succeeded());
+    const Wanted wanted{.tag = {1}, .mode = mode, .waits = false};
+    EXPECT_EQ(world.outcome(receiver.receive(sender.id(), wanted)), Cause::none);
+  }
+}
+
 }  // namespace
 }  // namespace orrery::sim

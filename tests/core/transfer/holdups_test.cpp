@@ -225,6 +225,34 @@ TEST_P(HeldUp, ABadBufferLeavesAnArrivingMessageToTheNextReceive) {
   EXPECT_EQ(world.outcome(rank.receive(peer.id(), good_buffer)), Cause::none);
 }
 
+TEST_P(HeldUp, AShortBadBufferLeavesALongMessage) {
+  ASSERT_EQ(world.outcome(peer.send(rank.id(), long_message)), Cause::none);
+  hold_up_library();
+  EXPECT_EQ(world.outcome(rank.receive(peer.id(), {.unmapped = true}), 2 * slow),
+            Cause::bad_buffer);
+  EXPECT_EQ(world.outcome(rank.receive(peer.id(), good_buffer)), Cause::none);
+}
+
+TEST_P(HeldUp, ACancelBehindALongCopyDeniesNoMessageThatHasArrivedAndTakesNoLaterOne) {
+  using enum wire::ReceiveMode;
+  for (const Message& message : {long_message, {.tag = {1}}, {.tag = {1}}})
+    ASSERT_EQ(world.outcome(peer.send(rank.id(), message)), Cause::none);
+  hold_up_library();
+  rank.receive(peer.id(), good_buffer);
+  const auto cancelled = [&](const Wanted& wanted) {
+    Operation& receive = rank.receive(peer.id(), wanted);
+    rank.cancel(receive);
+    return &receive;
+  };
+  EXPECT_EQ(world.outcome(*cancelled(good_buffer), 10ms), Cause::cancelled);
+  const std::array lucky{cancelled({.tag = {1}, .mode = peek}),
+                         cancelled({.tag = {1}, .mode = claim}), cancelled({.tag = {1}})};
+  const Operation* one_too_many = cancelled({.tag = {1}});
+  peer.send(rank.id(), {.tag = {1}});
+  for (const Operation* each : lucky) EXPECT_EQ(world.outcome(*each, 2 * slow), Cause::none);
+  EXPECT_EQ(world.outcome(*one_too_many), Cause::cancelled);
+}
+
 /// Such a message is used up at its match.
 TEST_P(HeldUp, NoSynchronousSendSucceedsIntoABadBuffer) {
   const Operation& receive = rank.receive(peer.id(), bad_buffer);

@@ -175,15 +175,16 @@ TEST_F(BadInput, ALargeSendWithAHoleNeverPassesForAMessage) {
 
 /// The application's thread copies the payload if it is waiting, and the progress thread does if
 /// not.
-TEST_F(BadInput, ASmallReceiveWhoseBufferHasGoneBadLeavesItsMessageOrSaysThatItIsLost) {
+TEST_F(BadInput, ASmallReceiveWhoseBufferHasGoneBadLeavesItsMessageOrFailsItsSend) {
   for (const auto absence : {0ms, 50ms}) {
     play(
         [&] {
           const Buffer data(64);
           meet();
           // Under some settings even this payload is fetched, and then its send fails too.
-          EXPECT_THAT(cause_of(group.send(receiver, Tag{1}, std::span{data}).wait()),
-                      testing::AnyOf(Cause::none, Cause::cancelled));
+          const Cause cause = cause_of(group.send(receiver, Tag{1}, std::span{data}).wait());
+          EXPECT_THAT(cause, testing::AnyOf(Cause::none, Cause::cancelled));
+          meet(cause == Cause::none ? 1 : 0);
         },
         [&] {
           const std::span<std::byte> page = good_pages(4 * kibibyte);
@@ -193,7 +194,8 @@ TEST_F(BadInput, ASmallReceiveWhoseBufferHasGoneBadLeavesItsMessageOrSaysThatItI
           std::this_thread::sleep_for(absence);
           const auto outcome = receive.wait();
           ASSERT_EQ(cause_of(outcome), Cause::bad_buffer);
-          if (outcome.error().matched.length == 0) {
+          if (meet() == 1) {
+            ASSERT_EQ(outcome.error().matched.length, 0);
             Buffer mended(64);
             EXPECT_EQ(must(group.receive(sender, Tag{1}, std::span{mended}).wait()).length, 64);
             return;

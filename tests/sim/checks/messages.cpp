@@ -243,7 +243,12 @@ void MessageCheck::check_claim_in_vain(const Operation& receive) {
 void MessageCheck::conclude(bool drained) {
   for (const Operation& operation : world_.history) {
     if (!operation.done()) continue;
-    if (operation.kind == Kind::receive && operation.report->matched != 0) check_order(operation);
+    if (operation.kind == Kind::receive && operation.report->matched != 0) {
+      check_order(operation);
+      world_.timeline.require(
+          !operation.ended_with(Cause::bad_buffer) || !message_of(operation).succeeded(),
+          "contract: the bad buffer of {} destroyed a confirmed message", operation);
+    }
     if (operation.kind == Kind::send && operation.succeeded()) check_kept(operation, drained);
     if (operation.kind == Kind::send && was_taken_back(operation)) {
       const Operation* taker = fates_[operation.number].taker;

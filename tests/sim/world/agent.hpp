@@ -93,8 +93,6 @@ class Agent final : core::Host, core::Network, Station {
   [[nodiscard]] bool has_heard_leave_of(const Process& leaver) const;
   [[nodiscard]] std::uint64_t slices_asked_for() const { return slices_asked_for_; }
   [[nodiscard]] std::uint64_t lent_bytes() const { return lent_bytes_; }
-  /// Into a process's memory, other than with a completion. Each costs a real agent more.
-  [[nodiscard]] std::uint64_t writes() const { return writes_; }
   /// Only while the agent is alive.
   /// Whether those of buffer-only sends wait for a reply or a tick, as on a lent core.
   bool holds_acknowledgements = false;
@@ -266,7 +264,6 @@ class Agent final : core::Host, core::Network, Station {
   std::set<wire::SliceId> recalled_slices_;              ///< Before their first piece.
   std::uint64_t slices_asked_for_ = 0;
   std::uint64_t lent_bytes_ = 0;
-  std::uint64_t writes_ = 0;
   bool lacks_lanes_ = false;
   std::size_t questions_about_lanes_ = 0;
 };

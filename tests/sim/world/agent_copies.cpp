@@ -63,7 +63,6 @@ void Agent::make_copies() {
     world_.timeline.require(batches_.emplace(&process, &batch).second,
                             "contract: {} has two batches of copies in flight", process);
     for (Copy& copy : batch.copies) {
-      if (copy.kind == Copy::Kind::write) ++writes_;
       copy.outcome = is_word_busy(process, copy) ? Copy::Outcome::busy : Copy::Outcome::failed;
     }
     if (!world_.random().one_in(4)) {

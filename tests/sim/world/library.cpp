@@ -67,8 +67,9 @@ void Library::read() {
     last_read_ = report.published.value_or(world_.moment());
     ByteView notice = report.record;
     const auto arrival = as<wire::Arrival>(notice);
-    has_no_way_back_ =
-        arrival ? arrival->sender_waits != 0 : as<wire::PayloadNotice>(notice).has_value();
+    const auto payload = arrival ? std::nullopt : as<wire::PayloadNotice>(notice);
+    has_no_way_back_ = arrival ? arrival->sender_waits != 0
+                               : payload && payload->outcome == wire::Collection::offered;
     pairs_.apply(report.record);
     has_no_way_back_ = false;
     notice_made_.reset();
@@ -143,7 +144,9 @@ Library::Copy Library::copy_out(const wire::CompletionReport& report, ByteView p
   } else if (is_in_background_ && world_.rank_delay > 0ns && world_.random().one_in(4)) {
     time = world_.random().up_to(waking_time);
   }
-  if (!time)
+  // The library looks at the buffer of a short message before it puts the copy off.
+  const Memory::Block* block = process_.memory.find({report.address, length}).block;
+  if (!time || (payload.size() <= wire::inline_limit && block != nullptr && block->unmapped))
     return process_.write(report.address, payload.first(length)) ? Copy::done : Copy::bad_buffer;
 
   const Moment made = notice_made_.value_or(world_.moment());
@@ -151,7 +154,6 @@ Library::Copy Library::copy_out(const wire::CompletionReport& report, ByteView p
   ++copies_begun_;
   copies_.push_back({report, record_of(payload), length, *time});
   if (copies_.size() == 1) begin_copy();
-  process_.pending.at(report.request)->may_use_up_message |= length <= wire::inline_limit;
   return Copy::pending;
 }
 
