@@ -159,13 +159,28 @@ TEST_F(Endpoints, AThreadsFlushReportsItsLossThoughAnotherThreadsDidFirst) {
 }
 
 TEST_F(Endpoints, ALeaveDoesNotRepeatALossThatAFlushHasReported) {
+  for (const bool is_leavers_send : {false, true}) {
+    Endpoint own = must(Endpoint::open());
+    Endpoint gone = must(Endpoint::open());
+    const Group pair = must(own.group(fresh_context(), std::array{own.address(), gone.address()}));
+    must(gone.leave());
+    const auto send_and_flush = [&] {
+      must(pair.send_buffered(Rank{1}, Tag{1}, {}));
+      EXPECT_EQ(cause_of(own.flush()), Cause::peer_left);
+    };
+    is_leavers_send ? send_and_flush() : std::jthread(send_and_flush).join();
+    must(own.leave());
+  }
+}
+
+TEST_F(Endpoints, AThreadsLeaveReportsItsLossThoughAnotherThreadsFlushDidFirst) {
   Endpoint own = must(Endpoint::open());
   Endpoint gone = must(Endpoint::open());
   const Group pair = must(own.group(fresh_context(), std::array{own.address(), gone.address()}));
   must(gone.leave());
   must(pair.send_buffered(Rank{1}, Tag{1}, {}));
   std::jthread([&] { EXPECT_EQ(cause_of(own.flush()), Cause::peer_left); }).join();
-  must(own.leave());
+  EXPECT_EQ(cause_of(own.leave()), Cause::peer_left);
 }
 
 TEST_F(Endpoints, ABufferOnlySendIsRefusedOnceAnotherThreadHasBegunToLeave) {
