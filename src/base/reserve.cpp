@@ -105,8 +105,9 @@ bool is_spent() {
 }
 
 bool could_allocate(std::size_t bytes) {
-  if (room.load(std::memory_order_relaxed) >= bytes) return true;
-  void* memory = ::operator new(bytes, std::nothrow);
+  const std::size_t own = room.load(std::memory_order_relaxed);
+  if (own >= bytes) return true;
+  void* memory = ::operator new(bytes - own, std::nothrow);
   const bool is_there = memory != nullptr;
   ::operator delete(memory);
   return is_there;

@@ -111,14 +111,17 @@ void Matcher::apply(ByteView record) {
   arrive(arrival, record);
 }
 
-/// The notice may list all receives, and move a peer's messages to another queue. That is done for
-/// all the peers of one round of news together.
+/// The notice may list all receives, index all messages by source, and move a peer's messages to
+/// another queue. The last is done for all the peers of one round of news together.
 std::size_t Matcher::memory_for_rare(ByteView notice) {
   using namespace wire;
   constexpr std::size_t bytes_per_receive = 64;
-  constexpr std::size_t bytes_per_message = 224;
+  constexpr std::size_t bytes_to_index = 16;
+  constexpr std::size_t bytes_to_move = 208;
   const auto for_news_of = [&](PeerId peer) {
-    return peers_.has_messages_of(peer) ? messages_.size() * bytes_per_message : 0;
+    const std::size_t moved =
+        std::min(peers_.messages_of(peer) + news_.messages_to_set_aside(), messages_.size());
+    return moved > 0 ? moved * bytes_to_move + messages_.size() * bytes_to_index : 0;
   };
   const std::size_t bytes = receives_.size() * bytes_per_receive;
   switch (static_cast<ReportKind>(notice.front())) {

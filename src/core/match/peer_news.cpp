@@ -50,6 +50,7 @@ void PeerNews::apply(wire::StandingNotice notice) {
   if (is_quarantined && !before.is_quarantined()) {
     parts_.peers[peer].last_removal = notice.quarantine;
     if (before.messages > 0) to_set_aside_.push_back(peer);
+    messages_to_set_aside_ += before.messages;
     parts_.claims.for_each_from(peer, [&](Claim& claim) {
       if (claim.envelope.orphaned) return;
       claim.state = Claim::State::set_aside;
@@ -130,6 +131,7 @@ void PeerNews::settle() {
 void PeerNews::set_messages_aside() {
   if (to_set_aside_.empty()) return;
   const reserve::Vector<wire::PeerId> peers = std::exchange(to_set_aside_, {});
+  messages_to_set_aside_ = 0;
   const auto is_quarantined = [&](const Envelope& envelope) {
     return !envelope.orphaned && parts_.peers.is_quarantined(envelope.source);
   };

@@ -24,6 +24,8 @@ class PeerNews {
   /// The contexts that the notice closes.
   reserve::Vector<Context> interrupted_by(const wire::InterruptionNotice& notice);
   void settle();
+  /// How many messages that would move.
+  [[nodiscard]] std::size_t messages_to_set_aside() const { return messages_to_set_aside_; }
 
   /// Ends every receive, and drops every message.
   void empty_out(ContextQueues& queues, Cause cause, std::uint64_t value);
@@ -54,6 +56,7 @@ class PeerNews {
   MatcherParts parts_;
   Arrivals& arrivals_;
   reserve::Vector<wire::PeerId> to_set_aside_;
+  std::size_t messages_to_set_aside_ = 0;
   reserve::Vector<wire::PeerId> to_fail_;
 };
 

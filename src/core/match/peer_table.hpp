@@ -55,9 +55,9 @@ class PeerTable {
   }
 
   [[nodiscard]] auto all() const { return peers_ | std::views::values; }
-  [[nodiscard]] bool has_messages_of(wire::PeerId peer) const {
+  [[nodiscard]] std::size_t messages_of(wire::PeerId peer) const {
     const auto found = peers_.find(peer.packed());
-    return found != peers_.end() && found->second.messages > 0;
+    return found != peers_.end() ? found->second.messages : 0;
   }
   [[nodiscard]] bool has_quarantined() const { return quarantined_ > 0; }
   /// Those whose loss fails wildcard receives.

@@ -1,5 +1,6 @@
 #include "rank/session/report_reader.hpp"
 
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include "base/invariant.hpp"
@@ -12,7 +13,11 @@ namespace {
 /// hears of a shortage: another budget, and the envelopes that a rank may have yet to read.
 std::uint64_t reserve_for(std::uint64_t unexpected_bytes) {
   const std::uint64_t budget = std::min<std::uint64_t>(unexpected_bytes, 64 * mebibyte);
-  return std::min(3 * budget + 12 * mebibyte, address_space_limit() / 16);
+  // Private memory counts against this limit too, even while it is untouched.
+  rlimit data{RLIM_INFINITY, RLIM_INFINITY};
+  ::getrlimit(RLIMIT_DATA, &data);
+  const std::uint64_t limit = std::min<std::uint64_t>(address_space_limit(), data.rlim_cur);
+  return std::min(3 * budget + 12 * mebibyte, limit / 16);
 }
 
 }  // namespace
@@ -73,7 +78,6 @@ bool ReportReader::finds_memory(std::size_t further_bytes) {
                          (further_bytes == 0 || reserve::could_allocate(further_bytes));
   if (is_enough || !matcher_->is_receiving()) return true;
   is_starved_ = true;
-  bytes_awaited_ = further_bytes;
   publish_position();
   return false;
 }
@@ -85,7 +89,9 @@ void ReportReader::tell_agent_of_memory(bool is_low) {
 
 void ReportReader::review_memory() {
   tell_agent_of_memory(reserve::is_low());
-  if (!is_starved() || !finds_memory(bytes_awaited_)) return;
+  if (!is_starved()) return;
+  const ByteView next = ring_reader().read();
+  if (!finds_memory(next.empty() ? 0 : matcher_->memory_for(next))) return;
   is_starved_ = false;
   publish_position();
   lock_.call_progress_thread();
@@ -211,7 +217,8 @@ void ReportReader::place_next(std::unique_lock<SessionLock>& held) {
 void ReportReader::publish_position() {
   static std::uint32_t never = 0;
   static std::uint32_t always = 1;
-  std::uint32_t* word = matcher_ ? &channel_.reports.word_at(ring_.position()) : &never;
+  std::uint32_t* word =
+      matcher_ && !is_starved() ? &channel_.reports.word_at(ring_.position()) : &never;
   polled_word_.store(placer_.has_unjudged_reports() ? &always : word, std::memory_order_release);
 }
 

@@ -72,6 +72,9 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   void review_memory();
   /// While memory is short, only a receive that can free some is let in, or a look at its message.
   bool has_memory_for(const wire::ReceiveCommand& command) {
+    if (is_starved()) [[unlikely]] {
+      review_memory();
+    }
     return (!reserve::is_low() && !is_starved()) || has_message_for(command);
   }
 
@@ -199,7 +202,6 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   ipc::RingReader ring_;
   std::atomic<bool> traces_ = false;
   std::atomic<bool> has_run_ = false;
-  std::size_t bytes_awaited_ = 0;  ///< While it starves, the `further_bytes` that it lacks.
   Placer placer_;
   StatusWriter status_;
   std::optional<core::Matcher> matcher_;  ///< Without it, nothing is read.
