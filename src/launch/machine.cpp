@@ -19,6 +19,10 @@ bool was_asked_to_end(const Ending& ending) {
   return ends_job(ending.status() - exit_status::of_signal(0));
 }
 
+bool was_killed(const Ending& ending) {
+  return ending.status() == exit_status::of_signal(SIGKILL) || was_asked_to_end(ending);
+}
+
 }  // namespace
 
 Machine::RankProcess::RankProcess(Machine& machine, Rank its_rank, wire::Slot its_slot)
@@ -142,7 +146,7 @@ std::optional<Failure> Machine::spawn(RankProcess& rank) {
   if (!output || !errors) return Failure{.reason = output ? errors.error() : output.error()};
   auto environment = rank_environment(plan_, place_, seat_, rank.rank);
   environment.set(bootstrap::variable::restarted, rank.last_group != 0 ? "1" : "0");
-  introduce_team(environment);
+  introduce_team(rank, environment);
   if (mpi_) {
     const auto introduced = mpi_->introduce(rank.rank, environment);
     if (!introduced) return Failure{.reason = introduced.error()};
@@ -296,6 +300,7 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
   rank.errors.drain();
   const bool in_mpi = mpi_ && mpi_->is_connected(rank.slot);
   const bool failed = !ending.clean() || in_mpi;
+  rank.crashed = !ending.clean() && !was_killed(ending);
   team_notes_.read();
   const bool restarts = !ending.clean() && (plan_.options.on_failure == FailurePolicy::restart ||
                                             replaces_for_team(rank));

@@ -61,6 +61,7 @@ class Machine {
     RestartBudget restarts;
     std::optional<wire::RankExit> over;  ///< Set once it will not run again.
     wire::TeamFate team_fate{};          ///< As it has said itself.
+    bool crashed = false;                ///< Whether its last process has failed by its own doing.
     bool began_mpi = false;
     bool speaks_pmi = false;
     bool has_last_words = false;  ///< While a stop waits for its filter.
@@ -112,7 +113,7 @@ class Machine {
 
   // machine_team.cpp
   [[nodiscard]] bool recovers() const { return plan_.options.on_failure == FailurePolicy::recover; }
-  void introduce_team(bootstrap::Environment& environment) const;
+  void introduce_team(const RankProcess& rank, bootstrap::Environment& environment) const;
   void on_team_note(const wire::TeamNote& note);
   /// Also passes on whatever has changed of `team_`.
   void learn_of_team(wire::TeamFate fate);

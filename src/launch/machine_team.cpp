@@ -12,8 +12,10 @@ namespace orrery::launch {
 
 using wire::TeamFate;
 
-void Machine::introduce_team(bootstrap::Environment& environment) const {
+void Machine::introduce_team(const RankProcess& rank, bootstrap::Environment& environment) const {
   environment.remove(wire::team_notes_variable);
+  environment.remove(wire::team_crashed_variable);
+  if (rank.crashed) environment.set(wire::team_crashed_variable, "1");
   environment.set(wire::spare_machines_variable, std::to_string(plan_.options.spare_machines));
   if (recovers()) environment.set(wire::team_notes_variable, team_notes_.name());
 }

@@ -6,6 +6,7 @@
 #include "rank/api/errors.hpp"
 #include "rank/memory/page_check.hpp"
 #include "team/streaming_copy.hpp"
+#include "wire/team_note.hpp"
 
 namespace orrery::team {
 namespace {
@@ -25,8 +26,9 @@ Environment environment_for(JobHost& host, const TeamPlan& plan) {
   const Token token =
       host.job().restarted() ? Token{random_value<std::uint64_t>() | 2} : first_start;
   const int rack = plan.rack >= 0 ? plan.rack : -1 - host.machine_of(world.rank());
+  const bool follows_crash = std::getenv(wire::team_crashed_variable) != nullptr;
   return {.host = host,
-          .self = {world.rank(), token, rack, plan.checkpoint_bytes},
+          .self = {world.rank(), token, rack, plan.checkpoint_bytes, follows_crash},
           .shape = {static_cast<std::uint32_t>(plan.slots),
                     static_cast<std::uint32_t>(plan.fewest_slots),
                     static_cast<std::uint32_t>(plan.copies)},

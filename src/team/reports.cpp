@@ -33,7 +33,10 @@ std::string explain(const Member& member, const std::string& trouble) {
                          futile_view_limit);
       break;
     case Ending::keeps_crashing:
-      text = fmt::format("ranks have died at work {} times with no new checkpoint", crash_limit);
+      text = fmt::format(
+          "one of the team's ranks has crashed {} times, or been killed {} times in a row, with no "
+          "new checkpoint",
+          crash_limit, kill_limit);
       break;
     case Ending::no_quorum:
       text = fmt::format("no quorum of the team's {} members can be reached",

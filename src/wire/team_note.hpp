@@ -10,6 +10,8 @@ namespace orrery::wire {
 
 /// The name of the launcher's local socket for notes.
 inline constexpr const char* team_notes_variable = "ORRERY_TEAM_NOTES";
+/// Set if the rank's previous process has failed by its own doing, and was not killed.
+inline constexpr const char* team_crashed_variable = "ORRERY_TEAM_CRASHED";
 /// How many of the job's machines, counted from the last, only stand by at the start.
 inline constexpr const char* spare_machines_variable = "ORRERY_SPARE_MACHINES";
 

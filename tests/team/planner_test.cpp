@@ -69,6 +69,61 @@ TEST(Planner, HoldsUpRepairsOnlyAfterARepairThatChangedNothing) {
   EXPECT_EQ(plan_successor(*view, promises, view->shape).value()->repair_after, 2);
 }
 
+/// A team whose processes die at work, and which never gets to a checkpoint.
+class DyingTeam {
+ public:
+  DyingTeam(const std::vector<int>& machines, Shape shape)
+      : promises_(promises_on(machines)), view_(plan(promises_, shape)) {}
+
+  void crash(Slot slot) { replace_owner(slot, true); }
+  void kill(Slot slot) { replace_owner(slot, false); }
+  [[nodiscard]] const View& view() const { return *view_; }
+  [[nodiscard]] Rank owner(Slot slot) const { return view_->holders.at(slot).front(); }
+
+ private:
+  void replace_owner(Slot slot, bool crashed) {
+    ASSERT_EQ(view_->outcome, Ending::running);
+    Promise& successor = promises_.at(owner(slot));
+    ++successor.token.value;
+    successor.is_newcomer = true;
+    successor.follows_crash = crashed;
+    view_ = plan_successor(*view_, promises_, view_->shape).value();
+    successor.is_newcomer = false;
+  }
+
+  Promises promises_;
+  SharedView view_;
+};
+
+TEST(Deaths, OnlyTheCrashesOfOneSlotEndATeam) {
+  DyingTeam team({0, 1, 2, 3}, {3, 3, 2});
+  for (Slot count = 0; count < 3 * (crash_limit - 1); ++count) team.crash(count % 3);
+  team.crash(1);
+  EXPECT_EQ(team.view().outcome, Ending::keeps_crashing);
+}
+
+TEST(Deaths, KillsEndATeamOnlyIfOneSlotNeverOutlivesAView) {
+  DyingTeam team({0, 1, 2}, {3, 3, 2});
+  for (Slot count = 0; count < 6 * kill_limit; ++count) team.kill(count % 3);
+  for (Slot count = 0; count < kill_limit; ++count) team.kill(0);
+  EXPECT_EQ(team.view().outcome, Ending::keeps_crashing);
+}
+
+TEST(Deaths, ASlotGoesToTheSoundestMachine) {
+  DyingTeam team({0, 1, 1, 2}, {2, 2, 2});
+  team.kill(1);
+  EXPECT_EQ(team.owner(1), Rank{3});
+  team.kill(1);
+  EXPECT_EQ(team.owner(1), Rank{2});
+}
+
+TEST(Deaths, ATeamShrinksToDoWithoutAMachineThatKeepsCrashing) {
+  DyingTeam team({0, 1, 2}, {3, 2, 3});
+  for (Slot count = 0; count < machine_crash_limit; ++count) team.crash(1);
+  EXPECT_THAT(team.view().holders, ElementsAre(testing::SizeIs(3), testing::SizeIs(3)));
+  EXPECT_THAT(team.view().needed, ElementsAre(Rank{1}));
+}
+
 /// Rank 0's damper, in a team of two machines.
 class Flaps : public testing::Test, Host {
  protected:

@@ -8,8 +8,8 @@
 
 **Why the checks missed it.** The test of a failing program revoked its generation, and didn't die.
 
-**Fix.** A view counts how often, since its base was saved, the successor of a rank that lost its slot has been admitted. At ten the team ends with `no_progress`, and says why. Cuts and pauses bring no successor, so they don't count. A limit in the launcher was the other option, but the crash moves on to each spare in turn, so the time would grow with their number.
+**Fix.** A view counts, for each slot, how often its process has died since the base was saved. At ten crashes, or 100 kills in a row, the team ends with `no_progress`, and says why. Cuts and pauses bring no successor, so they don't count. A limit in the launcher was another option, but the crash moves on to each spare in turn, so the time would grow with their number. The first fix had one count for all deaths, and [ended sound teams](one-bad-machine-ends-a-team-that-has-a-spare.md).
 
-**Cost.** Ten kills of working ranks with no checkpoint between them end a team, whatever their cause. A kill for lack of memory can't be told from any other.
+**Cost.** A kill for lack of memory can't be told from any other, so it is repeated 100 times, and without end if its victim varies.
 
-**Test.** The case of this name.
+**Test.** The case of this name, which ends after 11 failures, and `Deaths.*` in `tests/team/planner_test.cpp`.

@@ -26,15 +26,22 @@ auto fields(Doubt& it) {
 auto fields(Hop& it) {
   return std::tie(it.rank, it.cookie);
 }
+auto fields(Casualty& it) {
+  return std::tie(it.rank, it.missing_from, it.machine, it.toll);
+}
+auto fields(Deaths& it) {
+  return std::tie(it.ranks, it.slots);
+}
 auto fields(View& it) {
   return std::tie(it.number, it.outcome, it.shape, it.base, it.agreed, it.entries, it.holders,
                   it.transfers, it.lost, it.needed, it.lacks_copies, it.cramped, it.futile_views,
-                  it.crashes, it.repair_after);
+                  it.deaths, it.repair_after);
 }
 auto fields(Promise& it) {
   return std::tie(it.rank, it.token, it.address, it.machine, it.rack, it.checkpoint_bytes,
                   it.accepted_in, it.accepted, it.ready, it.confirmed, it.agreed, it.held,
-                  it.suspects, it.unreliable, it.cramped, it.saw_fault, it.repairs, it.is_newcomer);
+                  it.suspects, it.unreliable, it.cramped, it.saw_fault, it.repairs, it.is_newcomer,
+                  it.follows_crash);
 }
 auto fields(SweepRequest& it) {
   return std::tie(it.phase, it.ballot, it.proposal, it.obstacle, it.targets, it.path);
@@ -163,6 +170,10 @@ class Reader {
   }
   [[nodiscard]] bool is_sound(const Checkpoint& checkpoint) const {
     return checkpoint.shard_count <= static_cast<std::uint32_t>(rank_count_);
+  }
+  [[nodiscard]] bool is_sound(const Casualty& casualty) const {
+    return casualty.missing_from == no_slot ||
+           casualty.missing_from < static_cast<Slot>(rank_count_);
   }
   [[nodiscard]] bool is_sound(const View& view) const {
     const auto is_member = [&](Rank rank) { return view.has_member(rank); };

@@ -37,6 +37,7 @@ struct Identity {
   Token token;
   std::int32_t rack = 0;
   std::uint64_t checkpoint_bytes = 0;
+  bool follows_crash = false;  ///< Whether the rank's previous process has died by its own doing.
 };
 
 struct Environment {

@@ -242,7 +242,7 @@ SweepReply Member::answer(const SweepRequest& request) {
 std::optional<Promise> Member::promise() {
   const std::optional<Address> address = environment_.host.next_address();
   if (!address) return std::nullopt;
-  const auto& [rank, token, rack, checkpoint_bytes] = environment_.self;
+  const auto& [rank, token, rack, checkpoint_bytes, follows_crash] = environment_.self;
   Promise promise{.rank = rank,
                   .token = token,
                   .address = *address,
@@ -255,7 +255,8 @@ std::optional<Promise> Member::promise() {
                   .suspects = main_suspects(),
                   .cramped = {term_.cramped.begin(), term_.cramped.end()},
                   .saw_fault = term_.saw_fault,
-                  .is_newcomer = !has_been_member_};
+                  .is_newcomer = !has_been_member_,
+                  .follows_crash = follows_crash};
   checkpoints_.describe(promise);
   flaps_.describe(promise);
   term_.suspected_at_promise = environment_.suspected;

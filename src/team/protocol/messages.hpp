@@ -46,6 +46,7 @@ struct Promise {
   bool saw_fault = false;     ///< Whether it has lost touch with any process during this view.
   bool repairs = false;       ///< Whether it has revoked this view for a repair.
   bool is_newcomer = false;   ///< Whether no view has ever named it, as after a restart.
+  bool follows_crash = false;  ///< As in its `Identity`.
 };
 
 /// A process that a request has passed through, and that process's own number for the request.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "team/protocol/deaths.hpp"
 #include "team/protocol/placement.hpp"
 
 namespace orrery::team {
@@ -122,13 +123,13 @@ Sources sources_of(const Checkpoint& base, const Promises& promises) {
 struct Assignment {
   std::vector<Location> owners;  ///< By slot.
   std::vector<Location> spares;
-  std::vector<Rank> barred;
+  std::vector<Rank> barred;  ///< Kept from slots by a cut or by crashes, in ascending order.
 };
 
 Assignment assign(const View& view, const Promises& promises, const Machines& barred,
-                  const std::set<Rank>& excused, std::size_t wanted) {
+                  const std::set<Rank>& excused, const View& next) {
   Assignment assignment{.owners = std::vector<Location>(view.holders.size(), {no_rank})};
-  assignment.owners.resize(std::max(wanted, view.holders.size()), {no_rank});
+  assignment.owners.resize(std::max<std::size_t>(next.shape.slots, view.holders.size()), {no_rank});
   for (const auto& [rank, promise] : promises) {
     if (barred.contains(promise.machine)) {
       assignment.barred.push_back(rank);
@@ -139,9 +140,23 @@ Assignment assign(const View& view, const Promises& promises, const Machines& ba
     (slot == no_slot ? assignment.spares.emplace_back() : assignment.owners[slot]) = {
         rank, promise.machine, promise.rack};
   }
+  const std::map<Rank, Blame> blame = blame_among(promises, next.deaths);
+  std::ranges::stable_sort(assignment.spares, {},
+                           [&](const Location& spare) { return blame.at(spare.rank); });
+  std::size_t filled =
+      assignment.owners.size() - std::ranges::count(assignment.owners, no_rank, &Location::rank);
   auto spare = assignment.spares.begin();
   for (Location& owner : assignment.owners) {
-    if (owner.rank == no_rank && spare != assignment.spares.end()) owner = *spare++;
+    if (owner.rank != no_rank || spare == assignment.spares.end()) continue;
+    if (filled >= next.shape.fewest_slots &&
+        blame.at(spare->rank).machine.crashes >= machine_crash_limit) {
+      std::ranges::transform(spare, assignment.spares.end(), std::back_inserter(assignment.barred),
+                             &Location::rank);
+      std::ranges::sort(assignment.barred);
+      break;
+    }
+    owner = *spare++;
+    ++filled;
   }
   assignment.spares.erase(assignment.spares.begin(), spare);
   std::erase_if(assignment.owners, [](const Location& owner) { return owner.rank == no_rank; });
@@ -232,12 +247,7 @@ void compare(const View& view, const Promises& promises, View& next) {
     if (!survives || next.duties[owner.value].slot == no_slot) lost.insert(owner);
   }
   next.lost.assign(lost.begin(), lost.end());
-  // Only a successor shows that a process has died, and was not just cut off.
-  const bool has_crashed = std::ranges::any_of(promises, [&](const auto& entry) {
-    return entry.second.is_newcomer && lost.contains(entry.first);
-  });
-  next.crashes = (next.base.id == view.base.id ? view.crashes : 0) + (has_crashed ? 1 : 0);
-  if (next.crashes >= crash_limit) next.outcome = Ending::keeps_crashing;
+  if (keeps_crashing(next.deaths)) next.outcome = Ending::keeps_crashing;
 
   const bool unchanged =
       next.holders == view.holders &&
@@ -267,6 +277,7 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
       std::make_shared<View>(View{.number = view.number + 1, .shape = shape, .base = *base});
   next->agreed = choose_agreement(view, promises);
   next->cramped = cramped_among(view, promises);
+  next->deaths = record_deaths(view, promises, base->id);
   next->entries.resize(view.entries.size());
   for (const auto& [rank, promise] : promises) {
     next->entries[rank.value] = {promise.token, promise.address, promise.checkpoint_bytes};
@@ -285,7 +296,7 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
     const Worth worth = worth_without(barred, {}, promises, shape);
     if (worth.slots < shape.fewest_slots || worth <= best_worth) continue;
     const Assignment assignment =
-        assign(view, promises, barred, excuse(*next, barred, promises, worth), shape.slots);
+        assign(view, promises, barred, excuse(*next, barred, promises, worth), *next);
     auto candidate = std::make_shared<View>(*next);
     candidate->holders = place_copies(assignment.owners, assignment.spares, shape.copies);
     candidate->lacks_copies = worth.spread < widest;

@@ -3,8 +3,9 @@
 // The members are all the processes that have answered. The base is the oldest checkpoint that any
 // answering participant is ready for: if all are ready for a checkpoint, it may have been confirmed
 // without their hearing of it, and if one is not, it never will be. Survivors keep their slots, and
-// the others fill the gaps. Of two machines that can't reach each other, only one gets slots.
-// The choice goes by the spread of the copies first, and then by the number of slots.
+// the others fill the gaps, the soundest first. Of two machines that can't reach each other, only
+// one gets slots. The choice goes by the spread of the copies first, and then by the number of
+// slots.
 #pragma once
 
 #include <map>

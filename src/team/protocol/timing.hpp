@@ -53,8 +53,14 @@ inline constexpr std::uint32_t urgent_repairs = 3;
 inline constexpr std::size_t suspect_limit = 32;
 /// The team stops after this many views in a row with neither a fault nor a new checkpoint.
 inline constexpr std::uint32_t futile_view_limit = 5;
-/// It also stops when ranks have died at work this many times with no new checkpoint.
+/// It also stops when the processes of one slot have crashed this many times with no new
+/// checkpoint.
 inline constexpr std::uint32_t crash_limit = 10;
+/// Or when they have been killed in this many views in a row, as for lack of memory. A kill says
+/// little about the program, so this is far more.
+inline constexpr std::uint32_t kill_limit = 100;
+/// After this many crashes on a machine, a team would rather shrink than give it another slot.
+inline constexpr std::uint32_t machine_crash_limit = 3;
 
 static_assert(relay_wait < shortest_wait_for_suspects);
 static_assert(first_retry + 2 * relay_wait < wait_for_suspects);

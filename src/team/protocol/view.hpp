@@ -85,6 +85,27 @@ struct Transfer {
   Rank to;
 };
 
+/// Counts the processes that have died at work.
+struct Toll {
+  std::uint32_t crashes = 0;  ///< By their own doing, such as an abort or an exit with an error.
+  std::uint32_t kills = 0;    ///< By a signal from outside, or with their machine.
+  friend auto operator<=>(Toll, Toll) = default;
+};
+
+/// A rank whose process has vanished from a slot.
+struct Casualty {
+  Rank rank;
+  Slot missing_from = no_slot;  ///< That slot, until the process or its successor answers.
+  std::int32_t machine = 0;     ///< Known once there is a toll.
+  Toll toll;
+};
+
+struct Deaths {
+  std::vector<Casualty> ranks;
+  /// By slot, up to the last with a toll. A slot that outlives a view starts its kills from 0.
+  std::vector<Toll> slots;
+};
+
 struct View {
   struct Entry {
     Token token;      ///< `no_token` if the rank has no member.
@@ -107,9 +128,9 @@ struct View {
   std::vector<std::vector<Rank>> holders;  ///< By slot. The first holder computes in the slot.
   std::vector<Transfer> transfers;
   std::vector<Rank> lost;  ///< The ranks whose processes have lost a slot since the base was saved.
-  /// The members that a cut keeps from the work, if the view is short of slots or of copies without
-  /// them. They are in ascending order, and ask for a new view once they can reach the
-  /// participants.
+  /// The members that a cut or crashes keep from the work, if the view is short of slots or of
+  /// copies without them. They are in ascending order, and ask for a new view once they can reach
+  /// the participants.
   std::vector<Rank> needed;
   /// Whether the copies would be more, or further apart, with those members.
   bool lacks_copies = false;
@@ -117,8 +138,7 @@ struct View {
   std::vector<Rank> cramped;
   /// How many views in a row have ended with neither a fault nor a new checkpoint.
   std::uint32_t futile_views = 0;
-  /// How many views since the base was saved have admitted the successor of a rank in `lost`.
-  std::uint32_t crashes = 0;
+  Deaths deaths;  ///< Since the base was saved.
   /// How many checkpoints must be confirmed before this view is ended for a routine repair.
   std::uint32_t repair_after = 1;
 
