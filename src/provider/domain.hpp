@@ -2,9 +2,11 @@
 
 #include <rdma/fi_domain.h>
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <set>
+#include <thread>
 
 #include "orrery/orrery.hpp"
 #include "provider/fabric.hpp"
@@ -26,7 +28,18 @@ class Domain : public Object<fid_domain> {
   Domain(Fabric& fabric, std::uint64_t capabilities, void* context);
 
   /// Guards all the domain's objects.
-  Lock lock() { return Lock(lock_); }
+  Lock lock() {
+    while (urgent_waiters_.load(std::memory_order_relaxed) != 0) std::this_thread::yield();
+    return Lock(lock_);
+  }
+  /// For the provider's own threads. A program that polls takes the lock again at once, and would
+  /// keep them out for milliseconds.
+  Lock lock_urgently() {
+    ++urgent_waiters_;
+    Lock held(lock_);
+    --urgent_waiters_;
+    return held;
+  }
   /// These two are called under the lock.
   void release_target();
   void forget(MemoryRegion& region) { regions_.erase(&region); }
@@ -52,6 +65,7 @@ class Domain : public Object<fid_domain> {
   Dependency<Fabric> fabric_;
   const std::uint64_t capabilities_;
   rank::SpinLock lock_;
+  std::atomic<int> urgent_waiters_ = 0;
   std::weak_ptr<orrery::Endpoint> region_owner_;
   std::set<MemoryRegion*> regions_;  ///< Those that are for peers.
   bool has_target_ = false;

@@ -43,7 +43,7 @@ void NoticeReader::run() {
 }
 
 void NoticeReader::take(const Result<Completion>& notice) {
-  const Domain::Lock held = domain_.lock();
+  const Domain::Lock held = domain_.lock_urgently();
   if (!notice) return peers_.acknowledge_silently(notice.error());
   if (queue_ == nullptr) return;
   queue_->push({.entry = {.flags = FI_RMA | FI_REMOTE_WRITE | FI_REMOTE_CQ_DATA,
