@@ -125,6 +125,7 @@ class Endpoint : public Object<fid_ep> {
   void deliver_injections();
 
   // messages.cpp
+  ssize_t admit_injection(Operation operation, Rank to);
   ssize_t inject(const Group& group, Rank to, Tag tag, ConstBytes data, SendOptions options);
   ssize_t peek(const Transfer& transfer, Rank from, TagFilter filter, Domain::Lock& held);
   ssize_t tell_of_loss(const Transfer& transfer, Error loss);
@@ -132,6 +133,8 @@ class Endpoint : public Object<fid_ep> {
 
   // one_sided.cpp
   [[nodiscard]] Remote locate(const Transfer& transfer, Place place) const;
+  /// As `admit`, for a write or an atomic, which may be an injection.
+  ssize_t admit_update(Operation operation, const Transfer& transfer);
   ssize_t write_with_data(const Transfer& transfer, Remote target, Domain::Lock& held);
 
   static fi_ops basics;

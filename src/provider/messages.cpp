@@ -26,18 +26,23 @@ ssize_t Endpoint::send(const Transfer& transfer, Tag tag) {
   return track(transfer, std::move(request), std::move(copy));
 }
 
-/// A buffer-only send claims no delivery. But once its peer is known to be lost, it is refused.
-/// So it can't be taken while that is in doubt.
-ssize_t Endpoint::inject(const Group& group, Rank to, Tag tag, ConstBytes data,
-                         SendOptions options) {
+/// An injection claims no delivery. But once its peer is known to be lost, it is refused. So it
+/// can't be taken while that is in doubt.
+ssize_t Endpoint::admit_injection(Operation operation, Rank to) {
   end_hopeless_receives();
   peers_->check_injections();
   if (peers_->is_in_doubt(to)) [[unlikely]] {
     return -FI_EAGAIN;
   }
   if (const Cause loss = peers_->loss_of(to); loss != Cause::none) [[unlikely]] {
-    return refuse({}, {.operation = Operation::send, .cause = loss, .peer = to});
+    return refuse({}, {.operation = operation, .cause = loss, .peer = to});
   }
+  return 0;
+}
+
+ssize_t Endpoint::inject(const Group& group, Rank to, Tag tag, ConstBytes data,
+                         SendOptions options) {
+  if (const ssize_t refusal = admit_injection(Operation::send, to)) return refusal;
   const Result<> sent = group.send_buffered(to, tag, data, options);
   return sent ? 0 : refuse({}, sent.error());
 }

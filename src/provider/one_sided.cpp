@@ -50,6 +50,17 @@ Remote Endpoint::locate(const Transfer& transfer, Place place) const {
   return {peers_->rank_of(transfer.peer), Key{place.key}, place.offset};
 }
 
+ssize_t Endpoint::admit_update(Operation operation, const Transfer& transfer) {
+  if (const int refusal = admit(transfer)) return refusal;
+  const bool is_injection = (transfer.flags & FI_INJECT) != 0 && transfer.context == nullptr &&
+                            !wants_success(transfer.flags);
+  if (!is_injection) return 0;
+  const Rank to = peers_->rank_of(transfer.peer);
+  if (to == no_rank) return -FI_EINVAL;
+  peers_->ask(to);
+  return admit_injection(operation, to);
+}
+
 ssize_t Endpoint::read(Transfer transfer, Place place) {
   transfer.flags &= ~FI_INJECT;  // A default flag that only sends and writes heed.
   const Domain::Lock held = domain_->lock();
@@ -59,7 +70,7 @@ ssize_t Endpoint::read(Transfer transfer, Place place) {
 
 ssize_t Endpoint::write(const Transfer& transfer, Place place) {
   Domain::Lock held = domain_->lock();
-  if (const int refusal = admit(transfer)) return refusal;
+  if (const ssize_t refusal = admit_update(Operation::write, transfer)) return refusal;
   const Remote target = locate(transfer, place);
   if ((transfer.flags & FI_REMOTE_CQ_DATA) != 0) return write_with_data(transfer, target, held);
   std::unique_ptr<Copy> copy;
@@ -74,7 +85,7 @@ ssize_t Endpoint::apply(Transfer transfer, Place place, const Atomic& update) {
   if ((transfer.flags & FI_REMOTE_CQ_DATA) != 0) return -FI_EBADFLAGS;
   if (update.family != 0) transfer.buffer = {update.result, static_cast<std::size_t>(*width)};
   const Domain::Lock held = domain_->lock();
-  if (const int refusal = admit(transfer)) return refusal;
+  if (const ssize_t refusal = admit_update(Operation::atomic, transfer)) return refusal;
   return track(transfer, post(tagged_, locate(transfer, place), update, *width));
 }
 

@@ -107,6 +107,39 @@ TEST_F(Loss, CountsForAnAddressInsertedAfterwards) {
   EXPECT_EQ(fi_tinject(party, nullptr, 0, party.meet(victim.name), 0), -FI_ECONNRESET);
 }
 
+TEST_F(Loss, RefusesInjectedWritesAndAtomics) {
+  const fi_addr_t lost = party.meet(victim.name);
+  post(lost);
+  victim.kill();
+  ASSERT_EQ(party.next().err, FI_ECONNRESET);
+
+  const std::uint64_t word = 1;
+  EXPECT_EQ(fi_inject_write(party, &word, sizeof(word), lost, 0, 0), -FI_ECONNRESET);
+  EXPECT_EQ(fi_inject_writedata(party, &word, sizeof(word), 7, lost, 0, 0), -FI_ECONNRESET);
+  EXPECT_EQ(fi_inject_atomic(party, &word, 1, lost, 0, 0, FI_UINT64, FI_SUM), -FI_ECONNRESET);
+  EXPECT_TRUE(party.is_quiet());
+}
+
+TEST(Departure, IsToldToAPeerThatOnlyInjectsWrites) {
+  const Party origin;
+  std::optional<Party> target(std::in_place);
+  const fi_addr_t to = origin.meet(target->name());
+  std::uint64_t word = 0;
+  Owned<fid_mr> region = target->expose(&word, sizeof(word));
+  const std::uint64_t key = fi_mr_key(region.get());
+  must(fi_write(origin, &key, sizeof(key), {}, to, 0, key, {}));
+  ASSERT_EQ(origin.next().err, 0);
+  region.reset();
+  target.reset();
+
+  ssize_t result = 0;
+  for (int count = 0; result == 0 && count < 2000; ++count) {
+    std::this_thread::sleep_for(10ms);
+    result = fi_inject_write(origin, &key, sizeof(key), to, 0, key);
+  }
+  EXPECT_EQ(result, -FI_ESHUTDOWN);
+}
+
 TEST(Departure, IsToldToAPeerThatOnlyInjects) {
   const Party sender;
   std::optional<Party> receiver(std::in_place);
