@@ -193,7 +193,8 @@ void Driver::run() {
   while (true) {
     if (poll()) busy_until_ = now_ + busy_time;
     progress_.notify_all();
-    if (stopping_ && (member_.outcome() == Ending::running || member_.may_leave())) {
+    if (stopping_ && !member_.lingers() &&
+        (member_.outcome() == Ending::running || member_.may_leave())) {
       parted_by = parted_by.value_or(now_ + parting_time);
       if (!host_.is_sending() || now_ >= *parted_by) return;
     }

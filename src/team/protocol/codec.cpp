@@ -41,7 +41,7 @@ auto fields(Promise& it) {
   return std::tie(it.rank, it.token, it.address, it.machine, it.rack, it.checkpoint_bytes,
                   it.accepted_in, it.accepted, it.ready, it.confirmed, it.agreed, it.held,
                   it.suspects, it.unreliable, it.cramped, it.saw_fault, it.repairs, it.is_newcomer,
-                  it.follows_crash);
+                  it.follows_crash, it.is_leaving);
 }
 auto fields(SweepRequest& it) {
   return std::tie(it.phase, it.ballot, it.proposal, it.obstacle, it.targets, it.path);
@@ -50,6 +50,9 @@ auto fields(SweepReply& it) {
   return std::tie(it.phase, it.ballot, it.path, it.promises, it.acks, it.refused_for);
 }
 auto fields(Revoke& /*it*/) {
+  return std::tie();
+}
+auto fields(Released& /*it*/) {
   return std::tie();
 }
 auto fields(CatchUp& it) {

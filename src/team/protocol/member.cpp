@@ -98,11 +98,17 @@ void Member::revoke() {
   if (environment_.is_member()) freeze();
 }
 
-/// Nobody is told of a clean leave. So the others would wait for this process if it led a ballot,
-/// and keep it as a voter. Several are told, as those may be about to go too.
 void Member::leave() {
   if (outcome_ != Ending::running) return;
-  has_left_ = true;
+  leaves_by_ = environment_.now + phase_limit;
+  announce_leave();
+}
+
+/// Nobody is told of a clean leave. So the others would wait for this process if it led a ballot,
+/// and keep it as a voter. Several are told, as those may be about to go too.
+void Member::announce_leave() {
+  has_left_ = view()->number == 0 || !environment_.is_member() ||
+              view()->duties[environment_.self.rank.value].slot != no_slot;
   const auto tell_some = [this](const std::vector<Rank>& ranks, auto news) {
     std::vector<Rank> others = environment_.reachable(ranks);
     std::erase(others, environment_.self.rank);
@@ -116,13 +122,32 @@ void Member::leave() {
   tell_some(view()->members, Revoke{});
 }
 
+/// One process decides this for all, so that those who have gone always leave a quorum behind.
+void Member::release_leavers() {
+  if (revoked() || view()->participants.empty()) return;
+  if (view()->participants.front() != environment_.self.rank) return;
+  for (const auto& [rank, token] : leavers_) {
+    if (!view()->names(rank, token) || !term_.released.insert(rank).second) continue;
+    std::vector<Rank> voters = environment_.reachable(view()->members);
+    std::erase_if(voters, [this](Rank voter) {
+      return leavers_.contains(voter) && view()->names(voter, leavers_.at(voter));
+    });
+    if (!view()->is_quorum(voters.size(),
+                           std::ranges::binary_search(voters, view()->members.front())))
+      return revoke();
+    environment_.send(rank, Released{});
+  }
+}
+
 void Member::tick() {
+  has_left_ |= environment_.now >= leaves_by_;
   if (has_left_) return;
   if (outcome_ == Ending::running && checkpoints_.confirmed().label.last) end(Ending::finished);
   if (outcome_ == Ending::running && environment_.now >= out_of_patience_at()) end(term_.obstacle);
   if (outcome_ == Ending::running) {
     if (checkpoints_.confirmed_sequence() > 1) flaps_.note_progress();
     ask_for_repairs();
+    release_leavers();
     if (checkpoints_.mislabelled() || checkpoints_.incomplete() || checkpoints_.repair_is_due()) {
       revoke();
     }
@@ -141,7 +166,7 @@ Instant Member::deadline() const {
   if (has_left_) return never;
   if (outcome_ != Ending::running) return flood_ ? flood_->deadline() : never;
   return std::min({checkpoints_.deadline(), relay_.deadline(), election_.deadline(),
-                   proposer_.deadline(), out_of_patience_at(), hello_due_at(),
+                   proposer_.deadline(), out_of_patience_at(), hello_due_at(), leaves_by_,
                    probes() ? flaps_.next_probe_at() : never});
 }
 
@@ -210,6 +235,11 @@ void Member::hear(Rank from, Probe probe) {
 
 void Member::hear(Rank from, Leaving leaving) {
   leavers_[from] = leaving.token;
+  term_.released.erase(from);
+}
+
+void Member::hear(Rank /*from*/, Released /*released*/) {
+  has_left_ = is_leaving();
 }
 
 /// The acceptor of Paxos.
@@ -256,7 +286,8 @@ std::optional<Promise> Member::promise() {
                   .cramped = {term_.cramped.begin(), term_.cramped.end()},
                   .saw_fault = term_.saw_fault,
                   .is_newcomer = !has_been_member_,
-                  .follows_crash = follows_crash};
+                  .follows_crash = follows_crash,
+                  .is_leaving = is_leaving()};
   checkpoints_.describe(promise);
   flaps_.describe(promise);
   term_.suspected_at_promise = environment_.suspected;
@@ -296,12 +327,14 @@ void Member::adopt(SharedView view) {
   relay_.clear();
   checkpoints_.reset();
   if (environment_.view->outcome != Ending::running) return end(environment_.view->outcome);
+  if (is_leaving() && !environment_.is_member()) has_left_ = true;
 
   if (!environment_.host.enter_view(environment_.view, environment_.is_member())) {
     term_.saw_fault = true;
     return election_.open();
   }
   checkpoints_.start();
+  if (is_leaving() && !has_left_) announce_leave();
   if (suspect_count_ == 0) return;
   for (const Rank member : environment_.view->members) {
     if (!environment_.suspects(member)) continue;

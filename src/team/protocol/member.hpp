@@ -36,8 +36,12 @@ class Member {
   void trust(Rank rank);
   /// Ends the present view.
   void revoke();
-  /// The process is about to go. If the team is running, it takes no more part in it.
+  /// The process is about to go. A spare of a running team still votes until the others can do
+  /// without that, for at most `phase_limit`.
   void leave();
+  [[nodiscard]] bool lingers() const {
+    return is_leaving() && !has_left_ && outcome_ == Ending::running;
+  }
   void save(Label label) { checkpoints_.save(label); }
   /// That member has less room than others, and too little for a shard.
   void note_cramped(Rank rank) { term_.cramped.insert(rank); }
@@ -71,6 +75,7 @@ class Member {
   void hear(Rank from, Skipped skipped);
   void hear(Rank from, Probe probe);
   void hear(Rank from, Leaving leaving);
+  void hear(Rank from, Released released);
 
   SweepReply answer(const SweepRequest& request);
   std::optional<Promise> promise();
@@ -79,6 +84,9 @@ class Member {
   void note_lost_bystander(Rank rank);
   void note_mended_path();
   void ask_for_repairs();
+  void announce_leave();
+  void release_leavers();
+  [[nodiscard]] bool is_leaving() const { return leaves_by_ != never; }
   void adopt(SharedView view);
   void freeze();
   void end(Ending outcome);
@@ -107,6 +115,7 @@ class Member {
   std::size_t suspect_count_ = 0;
   bool has_been_member_ = false;
   bool has_left_ = false;
+  Instant leaves_by_ = never;
   std::map<Rank, Token> leavers_;  ///< No failure detector tells of them.
   /// The view in which it first asked for the place that it still lacks, or 0.
   std::uint32_t asked_for_repair_in_ = 0;
@@ -122,6 +131,7 @@ class Member {
     std::map<Rank, Instant> newly_lost;
     std::vector<bool> suspected_at_promise;
     std::set<Rank> cramped;
+    std::set<Rank> released;
     bool saw_fault = false;
     Ending obstacle = Ending::no_quorum;
     Instant waiting_since;

@@ -47,6 +47,7 @@ struct Promise {
   bool repairs = false;       ///< Whether it has revoked this view for a repair.
   bool is_newcomer = false;   ///< Whether no view has ever named it, as after a restart.
   bool follows_crash = false;  ///< As in its `Identity`.
+  bool is_leaving = false;     ///< It votes, but the next view is planned without it.
 };
 
 /// A process that a request has passed through, and that process's own number for the request.
@@ -122,6 +123,9 @@ struct Leaving {
   Token token;
 };
 
+/// From the first participant to a spare that is leaving: a quorum remains without it.
+struct Released {};
+
 /// Flooded to all ranks: the team has ended.
 struct Ended {
   Ending outcome{};
@@ -132,7 +136,7 @@ struct Ended {
 struct Message {
   std::uint32_t view = 0;  ///< The number of the sender's.
   std::variant<SweepRequest, SweepReply, Revoke, CatchUp, Hello, Ready, Confirmed, Ended, Skipped,
-               Probe, Leaving>
+               Probe, Leaving, Released>
       body;
 };
 

@@ -153,6 +153,7 @@ void Proposer::propose() {
     }
   }
   if (!proposal) {
+    std::erase_if(promises_, [](const auto& entry) { return entry.second.is_leaving; });
     auto planned =
         plan_successor(view, promises_, view.number == 0 ? environment_.shape : view.shape);
     if (!planned) return fail(planned.error());
