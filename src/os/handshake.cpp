@@ -5,6 +5,8 @@
 #include <poll.h>
 #include <sodium.h>
 
+#include "base/checksum.hpp"
+
 namespace orrery::os {
 namespace {
 
@@ -59,6 +61,10 @@ Outcome<> Handshake::complete(const Descriptor& socket, Instant deadline) {
       return ready;
     }
   }
+}
+
+std::uint32_t Handshake::seed() const {
+  return checksum(answer_.opening.nonce, checksum(opening_.nonce));
 }
 
 decltype(Handshake::Opening::voucher) Handshake::voucher_for(const Opening& opening) const {

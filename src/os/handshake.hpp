@@ -49,6 +49,9 @@ class Handshake {
   }
   /// For an acceptor, valid once complete.
   [[nodiscard]] const wire::Greeting& greeting() const { return closing_.greeting; }
+  /// What this connection's checksums start from, so that no other connection's bytes pass for its
+  /// own. It is the same at both ends, once complete.
+  [[nodiscard]] std::uint32_t seed() const;
 
  private:
   enum class Step : std::uint8_t { opening, answer, closing, done };

@@ -12,8 +12,13 @@ struct Sealed {
   Content content;
   std::uint64_t seal = 0;  ///< Wider than it needs to be, so that there is no padding.
 
-  static Sealed of(const Content& content) { return {content, checksum(bytes_of(content))}; }
-  [[nodiscard]] bool is_sound() const { return seal == checksum(bytes_of(content)); }
+  /// The seed is that of the connection.
+  static Sealed of(const Content& content, std::uint32_t seed) {
+    return {content, checksum(bytes_of(content), seed)};
+  }
+  [[nodiscard]] bool is_sound(std::uint32_t seed) const {
+    return seal == checksum(bytes_of(content), seed);
+  }
 };
 
 struct SliceHeader {

@@ -11,6 +11,7 @@ namespace orrery::fuzz {
 namespace {
 
 constexpr wire::MachineId peer{1};
+constexpr std::uint32_t seed = 0;
 constexpr std::size_t slice_count = 6;
 constexpr std::byte filling{0xab};
 
@@ -39,9 +40,9 @@ std::vector<std::byte> forge_slice(Input& input, std::size_t slice) {
                              .sum = checksum(body, static_cast<std::uint32_t>(header.slice.value))};
   input.spoil(writable_bytes_of(trailer.source));
   std::vector<std::byte> bytes;
-  append(bytes, wire::Sealed<wire::SliceHeader>::of(header));
+  append(bytes, wire::Sealed<wire::SliceHeader>::of(header, seed));
   bytes.insert(bytes.end(), body.begin(), body.end());
-  append(bytes, wire::Sealed<wire::SliceTrailer>::of(trailer));
+  append(bytes, wire::Sealed<wire::SliceTrailer>::of(trailer, seed));
   return bytes;
 }
 
@@ -91,7 +92,7 @@ void run(Input input) {
     bulk_lanes.board().expect(peer, {job, &memory});
   }
   test::SocketPair sockets;
-  bulk_lanes.accepted(peer, std::move(sockets.near));
+  bulk_lanes.accepted(peer, std::move(sockets.near), seed);
 
   for (int round = 0; round < 12 && !input.empty(); ++round) {
     const std::size_t slice = input.below(slice_count + 1);

@@ -38,8 +38,8 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
   void connect(std::uint64_t lane) {
     Descriptor socket = os::local_address(listener).and_then(os::dial).value();
     ASSERT_TRUE(os::await(listener, POLLIN, Clock::now() + 1min));
-    bulk_lanes.accepted(machine, os::accept_from(listener));
-    bulk_lanes.dialled(machine, lane, std::move(socket));
+    bulk_lanes.accepted(machine, os::accept_from(listener), 0);
+    bulk_lanes.dialled(machine, lane, std::move(socket), 0);
   }
 
   void disconnect() {
@@ -287,7 +287,7 @@ TEST(BulkLanes, IdleLanesTakeTurns) {
   BulkLanes bulk_lanes(cores, {}, false);
   std::vector<Descriptor> far_ends;
   while (const auto lane = bulk_lanes.add_lane(machine, {.memory = extent, .lanes_due = 3})) {
-    bulk_lanes.dialled(machine, *lane, os::local_address(listener).and_then(os::dial).value());
+    bulk_lanes.dialled(machine, *lane, os::local_address(listener).and_then(os::dial).value(), 0);
     ASSERT_TRUE(os::await(listener, POLLIN, Clock::now() + 1min));
     far_ends.push_back(os::accept_from(listener));
   }

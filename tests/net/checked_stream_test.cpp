@@ -12,11 +12,12 @@ namespace {
 
 using Words = std::array<std::uint64_t, 5>;
 constexpr Words content{1, 2, 3, 4, 5};
+constexpr std::uint32_t seed = UINT32_MAX;
 constexpr std::size_t record_bytes = sizeof(wire::RecordHeader) + sizeof(content);
 
-std::vector<std::byte> two_records() {
+std::vector<std::byte> two_records(std::uint32_t writers_seed = seed) {
   const test::SocketPair sockets;
-  CheckedWriter writer;
+  CheckedWriter writer(writers_seed);
   writer.send(sockets.near, bytes_of(content));
   writer.send(sockets.near, bytes_of(content));
   std::vector<std::byte> bytes(2 * record_bytes);
@@ -33,7 +34,7 @@ struct Reading {
     return reader.unwrap(buffer, checked);
   }
 
-  CheckedReader reader;
+  CheckedReader reader{seed};
   ByteQueue buffer;
 };
 
@@ -55,6 +56,12 @@ TEST(CheckedStream, ALostRecordIsCaught) {
   EXPECT_TRUE(reading.buffer.empty());
 }
 
+TEST(CheckedStream, SoIsARecordOfAnotherStream) {
+  Reading reading;
+  EXPECT_FALSE(reading.take(two_records(~seed)));
+  EXPECT_TRUE(reading.buffer.empty());
+}
+
 TEST(CheckedStream, NoContentIsUsedBeforeItsRecordIsWhole) {
   const std::vector<std::byte> bytes = two_records();
   Reading reading;
@@ -69,7 +76,7 @@ TEST(CheckedStream, AFullSocketLosesNothing) {
   std::vector<std::byte> sent(8 * mebibyte);
   for (std::size_t index = 0; index < sent.size(); ++index) sent[index] = std::byte(index % 251);
   const test::SocketPair sockets;
-  CheckedWriter writer;
+  CheckedWriter writer(seed);
   Reading reading;
   std::minstd_rand dice;
   const auto any_length = [&] { return 1 + dice() % (std::size_t{1} << dice() % 20); };

@@ -16,6 +16,7 @@ constexpr std::size_t header_bytes = sizeof(wire::Sealed<wire::SliceHeader>);
 constexpr std::size_t trailer_bytes = sizeof(wire::Sealed<wire::SliceTrailer>);
 constexpr std::size_t slice_bytes = 1'200'001;
 constexpr std::size_t nowhere = SIZE_MAX;
+constexpr std::uint32_t seed = 5;
 
 class LaneDamage : public testing::TestWithParam<Way> {
  protected:
@@ -46,8 +47,9 @@ class LaneDamage : public testing::TestWithParam<Way> {
     test::SocketPair outward;
     test::SocketPair inward;
     lanes.board().expect(machine, end_in(target));
-    lanes.dialled(machine, lanes.send(machine, end_in(source)).value(), std::move(outward.near));
-    lanes.accepted(machine, std::move(inward.far));
+    lanes.dialled(machine, lanes.send(machine, end_in(source)).value(), std::move(outward.near),
+                  senders_seed);
+    lanes.accepted(machine, std::move(inward.far), seed);
     std::vector<std::byte> wire(header_bytes + slice_bytes + trailer_bytes);
     std::vector<LaneEvent> events;
     for (std::size_t read = 0, written = 0;; between_steps()) {
@@ -83,6 +85,7 @@ class LaneDamage : public testing::TestWithParam<Way> {
   const ByteSpan source = pool.first(slice_bytes);
   const ByteSpan target = pool.last(slice_bytes);
   bool is_constant = true;
+  std::uint32_t senders_seed = seed;
   std::function<void()> between_steps = [] {};
   std::unique_ptr<ipc::Channel> channel = std::make_unique<ipc::Channel>();
   ipc::Couriers couriers;
@@ -104,6 +107,12 @@ TEST_P(LaneDamage, ADamagedHeaderChoosesNoBuffer) {
     EXPECT_FALSE(carry(place)) << place;
     EXPECT_TRUE(target_is_untouched()) << place;
   }
+}
+
+TEST_P(LaneDamage, NorDoesASoundSliceOfAnotherConnection) {
+  ++senders_seed;
+  EXPECT_FALSE(carry(nowhere));
+  EXPECT_TRUE(target_is_untouched());
 }
 
 TEST_P(LaneDamage, DamageInTheBodyOrTrailerBreaksTheLaneAndReachesNoRegion) {

@@ -104,18 +104,19 @@ Descriptor BulkLanes::take_doorbell() {
   return doorbell;
 }
 
-void BulkLanes::dialled(wire::MachineId machine, std::uint64_t lane, Descriptor socket) {
+void BulkLanes::dialled(wire::MachineId machine, std::uint64_t lane, Descriptor socket,
+                        std::uint32_t seed) {
   // Closing must drop what is unsent, as that may be pages of a buffer that is about to be reused.
   os::abort_on_close(socket);
-  open(by_machine_[machine], lane, std::move(socket));
+  open(by_machine_[machine], lane, std::move(socket), seed);
 }
 
-void BulkLanes::open(LaneSet& lanes, std::uint64_t number, Descriptor file) {
+void BulkLanes::open(LaneSet& lanes, std::uint64_t number, Descriptor file, std::uint32_t seed) {
   const auto found = std::ranges::find(lanes.outgoing, number, &SourceLane::number);
   if (found == lanes.outgoing.end()) return;
   for (const SliceEnd& source : std::exchange(lanes.early, {})) (*found)->push(source);
   lanes.timers.try_emplace(number);
-  (*found)->start(std::move(file));
+  (*found)->start(std::move(file), seed);
   std::swap(*found, lanes.outgoing[lanes.open_count++]);
 }
 
@@ -127,11 +128,11 @@ bool BulkLanes::do_without(wire::MachineId machine, std::uint64_t lane) {
   return !lanes.empty();
 }
 
-void BulkLanes::accepted(wire::MachineId machine, Descriptor socket) {
+void BulkLanes::accepted(wire::MachineId machine, Descriptor socket, std::uint32_t seed) {
   std::vector<std::shared_ptr<Lane>>& lanes = by_machine_[machine].incoming;
   if (lanes.size() == incoming_limit) return;
   const auto lane = std::make_shared<ReceivingLane>(board_, machine, ++lanes_opened_,
-                                                    std::move(socket), summing_for(machine));
+                                                    std::move(socket), seed, summing_for(machine));
   if (inward_) lane->throttle(inward_());
   lanes.push_back(lane);
   add(lane);

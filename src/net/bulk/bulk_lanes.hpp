@@ -33,10 +33,11 @@ class BulkLanes {
   std::optional<std::uint64_t> send(wire::MachineId machine, const SliceEnd& source);
   /// Adds an idle lane, to be dialled. Nothing if there are as many as are of use for such slices.
   std::optional<std::uint64_t> add_lane(wire::MachineId machine, const core::SliceJob& job);
-  void dialled(wire::MachineId machine, std::uint64_t lane, Descriptor socket);
+  /// Both ends of a lane have the same seed. See os::Handshake.
+  void dialled(wire::MachineId machine, std::uint64_t lane, Descriptor socket, std::uint32_t seed);
   /// Forgets a lane that could not be dialled. False if no other is open or opening.
   bool do_without(wire::MachineId machine, std::uint64_t lane);
-  void accepted(wire::MachineId machine, Descriptor socket);
+  void accepted(wire::MachineId machine, Descriptor socket, std::uint32_t seed);
   /// On return, no lane of that machine touches memory any more, except that of a stranded end.
   void disconnect(wire::MachineId machine);
   [[nodiscard]] bool is_open(std::uint64_t lane) { return find(lane) != nullptr; }
@@ -75,7 +76,7 @@ class BulkLanes {
     Instant used_at = Clock::now();
   };
 
-  static void open(LaneSet& lanes, std::uint64_t number, Descriptor file);
+  static void open(LaneSet& lanes, std::uint64_t number, Descriptor file, std::uint32_t seed = 0);
   Descriptor take_doorbell();
   Summing summing_for(wire::MachineId machine);
   void add(const std::shared_ptr<Lane>& lane);

@@ -169,9 +169,10 @@ bool Lane::end_use() {
   return !std::exchange(recalled_, false);
 }
 
-void SourceLane::start(Descriptor file) {
+void SourceLane::start(Descriptor file, std::uint32_t seed) {
   const std::lock_guard lock(mutex_);
   file_ = std::move(file);
+  seed_ = seed;
   request_turn(EPOLLOUT);
 }
 

@@ -193,6 +193,7 @@ class Lane {
   LaneBoard& board_;
   const wire::MachineId machine_;
   Descriptor file_;
+  std::uint32_t seed_ = 0;  ///< For the seals, if the file is a connection.
 
  private:
   Turn move(ByteSpan scratch, int pieces);
@@ -225,7 +226,7 @@ class SourceLane : public Lane {
   using Lane::Lane;
 
   /// The descriptor must poll as writable whenever the lane can move.
-  void start(Descriptor file);
+  void start(Descriptor file, std::uint32_t seed);
   void push(const SliceEnd& source);
   [[nodiscard]] std::uint64_t backlog_bytes() const {
     return backlog_bytes_.load(std::memory_order_relaxed);

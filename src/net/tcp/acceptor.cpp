@@ -85,7 +85,7 @@ std::optional<Acceptor::Ended> Acceptor::advance(std::uint64_t number) {
   poller_.ignore(greeter.socket);
   if (done) os::widen_receive_window(greeter.socket);
   Ended ended{done ? std::move(greeter.socket) : Descriptor{}, greeter.errand,
-              greeter.handshake.greeting()};
+              greeter.handshake.greeting(), greeter.handshake.seed()};
   acceptor.erase(found);
   return ended;
 }

@@ -31,6 +31,7 @@ class Acceptor {
     Descriptor socket;             ///< Empty if the handshake failed.
     std::optional<Errand> errand;  ///< Nothing for a caller.
     wire::Greeting greeting;
+    std::uint32_t seed = 0;  ///< As in os::Handshake.
   };
 
   Acceptor(const Secret& secret, Incarnation self, Descriptor listener, const os::Poller& poller);

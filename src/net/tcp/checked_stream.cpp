@@ -27,7 +27,7 @@ std::size_t CheckedWriter::send(const Descriptor& socket, ByteView bytes) {
   while (taken < bytes.size() && !backed_up()) {
     const ByteView content =
         bytes.subspan(taken, std::min(bytes.size() - taken, longest_record(count_)));
-    const auto header = RecordHeader::of(content, static_cast<std::uint32_t>(count_++));
+    const auto header = RecordHeader::of(content, seed_ + static_cast<std::uint32_t>(count_++));
     const std::array parts{bytes_of(header), content};
     // Otherwise the end of each record would leave as a short segment of its own.
     const int flags = taken + content.size() < bytes.size() ? MSG_MORE : 0;
@@ -76,7 +76,7 @@ std::optional<std::size_t> CheckedReader::check_record(ByteView bytes) {
   if (!header || damaged_) return std::nullopt;
   damaged_ = !header->has_sound_length() || header->length > wire::record_limit;
   if (damaged_ || header->length > bytes.size()) return std::nullopt;
-  damaged_ = !header->matches(bytes.first(header->length), count_++);
+  damaged_ = !header->matches(bytes.first(header->length), number_++);
   return damaged_ ? std::nullopt : std::optional<std::size_t>{header->length};
 }
 

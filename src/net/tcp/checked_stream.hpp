@@ -12,6 +12,9 @@ namespace orrery::net {
 
 class CheckedWriter {
  public:
+  /// Its reader has the same seed, and no other stream should.
+  explicit CheckedWriter(std::uint32_t seed) : seed_(seed) {}
+
   /// Sends records for as long as the socket keeps up. Returns how much of `bytes` was taken.
   std::size_t send(const Descriptor& socket, ByteView bytes);
   /// Sends more of a record that the socket has taken only in part.
@@ -22,10 +25,13 @@ class CheckedWriter {
  private:
   ByteQueue unsent_;
   std::uint64_t count_ = 0;
+  std::uint32_t seed_;
 };
 
 class CheckedReader {
  public:
+  explicit CheckedReader(std::uint32_t seed) : number_(seed) {}
+
   /// The start of a record that has not arrived whole.
   [[nodiscard]] ByteView unfinished() const { return unfinished_.bytes(); }
 
@@ -39,7 +45,7 @@ class CheckedReader {
   std::optional<std::size_t> check_record(ByteView bytes);
 
   ByteQueue unfinished_;
-  std::uint32_t count_ = 0;
+  std::uint32_t number_;  ///< Of the next record.
   bool damaged_ = false;
 };
 

@@ -33,7 +33,7 @@ Lane::Step SendingLane::step(ByteSpan scratch) {
 void SendingLane::begin(const core::SliceJob& job) {
   const wire::SliceHeader header{job.slice, static_cast<std::uint32_t>(job.memory.length),
                                  job.registered ? 1U : 0U};
-  slice_ = {.header = wire::Sealed<wire::SliceHeader>::of(header),
+  slice_ = {.header = wire::Sealed<wire::SliceHeader>::of(header, seed_),
             .sum = summing_.begin(job),
             .in_place = summing_.allows_in_place() && (job.is_constant || !summing_.enabled)};
 }
@@ -70,7 +70,7 @@ Lane::Step SendingLane::send_piece(const SliceEnd& source, ByteSpan scratch) {
   auto final_sum = last ? slice.sum : std::nullopt;
   if (final_sum) final_sum->add(address, piece);
   const auto trailer = wire::Sealed<wire::SliceTrailer>::of(
-      {.source = slice.state, .sum = final_sum ? final_sum->value : 0});
+      {.source = slice.state, .sum = final_sum ? final_sum->value : 0}, seed_);
   const std::array parts{bytes_of(slice.header).subspan(slice.header_sent), piece,
                          last ? bytes_of(trailer).subspan(slice.trailer_sent) : ByteView{}};
 
@@ -113,9 +113,10 @@ void SendingLane::adapt_appetite(std::size_t taken, bool full) {
 }
 
 ReceivingLane::ReceivingLane(LaneBoard& board, wire::MachineId machine, std::uint64_t number,
-                             Descriptor socket, Summing summing)
+                             Descriptor socket, std::uint32_t seed, Summing summing)
     : Lane(board, machine, number), summing_(summing) {
   file_ = std::move(socket);
+  seed_ = seed;
 }
 
 Lane::Step ReceivingLane::step(ByteSpan scratch) {
@@ -134,7 +135,7 @@ Lane::Step ReceivingLane::read_header() {
   if (!count) return Step::broke;
   slice_.header_read += *count;
   if (slice_.header_read < sizeof(slice_.header)) return Step::waits;
-  if (!slice_.header.is_sound()) return break_for_damage();
+  if (!slice_.header.is_sound(seed_)) return break_for_damage();
   slice_.target = claim(slice_.header.content.slice);
   if (!slice_.target) return Step::moved;
   const core::SliceJob& job = slice_.target->job;
@@ -192,7 +193,7 @@ Lane::Step ReceivingLane::read_body(ByteSpan scratch) {
 
 /// The bytes of a slice that fails anyway are not checked. A held slice is stored only now.
 Lane::Step ReceivingLane::finish() {
-  if (!slice_.trailer.is_sound()) return break_for_damage();
+  if (!slice_.trailer.is_sound(seed_)) return break_for_damage();
   const wire::SliceTrailer& trailer = slice_.trailer.content;
   const bool intact = trailer.source == wire::SourceState::intact;
   if (intact && slice_.placed && slice_.sum && slice_.sum->value != trailer.sum) {

@@ -78,7 +78,7 @@ class SendingLane final : public SourceLane {
 class ReceivingLane final : public Lane {
  public:
   ReceivingLane(LaneBoard& board, wire::MachineId machine, std::uint64_t number, Descriptor socket,
-                Summing summing);
+                std::uint32_t seed, Summing summing);
   void start() { end_turn(); }
 
  private:

@@ -249,10 +249,12 @@ TcpNetwork::Control& TcpNetwork::control_of(wire::MachineId machine) {
   return controls_[machine.value];
 }
 
-void TcpNetwork::install(wire::MachineId machine, Descriptor socket, Event::Kind origin) {
+void TcpNetwork::install(wire::MachineId machine, Descriptor socket, std::uint32_t seed,
+                         Event::Kind origin) {
+  if (origin == Event::Kind::accepted) seed = ~seed;
   poller_.watch(socket, EPOLLIN, {os::Source::control, machine.value});
   control_of(machine) = {.socket = std::move(socket),
-                         .checks = settings_.checksum ? std::make_unique<Checks>() : nullptr};
+                         .checks = settings_.checksum ? std::make_unique<Checks>(seed) : nullptr};
   report(origin, machine);
 }
 
@@ -260,13 +262,14 @@ void TcpNetwork::on_greeted(Acceptor::Ended ended) {
   if (ended.errand ? ended.errand->is_direct : ended.greeting.purpose == wire::Purpose::direct) {
     if (ended.socket) hand_over(ended);
   } else if (!ended.errand) {
-    if (ended.socket) on_caller(std::move(ended.socket), ended.greeting);
+    if (ended.socket) on_caller(std::move(ended.socket), ended.seed, ended.greeting);
   } else if (!ended.socket) {
     if (!can_do_without(*ended.errand)) report(Event::Kind::broke, ended.errand->machine);
   } else if (ended.errand->lane) {
-    lanes_->dialled(ended.errand->machine, *ended.errand->lane, std::move(ended.socket));
+    lanes_->dialled(ended.errand->machine, *ended.errand->lane, std::move(ended.socket),
+                    ended.seed);
   } else {
-    install(ended.errand->machine, std::move(ended.socket), Event::Kind::dialled);
+    install(ended.errand->machine, std::move(ended.socket), ended.seed, Event::Kind::dialled);
   }
 }
 
@@ -276,7 +279,7 @@ void TcpNetwork::hand_over(const Acceptor::Ended& ended) {
   client_->hand_over(ended.socket, ended.greeting, dialled);
 }
 
-void TcpNetwork::on_caller(Descriptor socket, const wire::Greeting& greeting) {
+void TcpNetwork::on_caller(Descriptor socket, std::uint32_t seed, const wire::Greeting& greeting) {
   if (greeting.purpose == wire::Purpose::table || greeting.purpose == wire::Purpose::snapshot)
     return replies_.start(std::move(socket), client_->answer(greeting.purpose));
   if (greeting.purpose != wire::Purpose::control && greeting.purpose != wire::Purpose::bulk) return;
@@ -286,9 +289,9 @@ void TcpNetwork::on_caller(Descriptor socket, const wire::Greeting& greeting) {
   const auto accepted = client_->accept(greeting);
   if (!accepted) return;
   if (greeting.purpose == wire::Purpose::bulk)
-    return lanes_->accepted(accepted->machine, std::move(socket));
+    return lanes_->accepted(accepted->machine, std::move(socket), seed);
 
-  install(accepted->machine, std::move(socket), Event::Kind::accepted);
+  install(accepted->machine, std::move(socket), seed, Event::Kind::accepted);
   Control& control = control_of(accepted->machine);
   if (control.send(bytes_of(accepted->answer)) < sizeof(wire::Hello) || control.backed_up()) {
     report(Event::Kind::broke, accepted->machine);

@@ -99,6 +99,9 @@ class TcpNetwork : public Backend {
 
  private:
   struct Checks {
+    /// The other end has the complement of this seed.
+    explicit Checks(std::uint32_t seed) : writer(seed), reader(~seed) {}
+
     CheckedWriter writer;
     CheckedReader reader;
     bool found_damage = false;  ///< The engine may keep the connection until its next tick.
@@ -131,10 +134,10 @@ class TcpNetwork : public Backend {
   void free_descriptors(Instant now);
   void give_up_lanes(Instant now);
   Control& control_of(wire::MachineId machine);
-  void install(wire::MachineId machine, Descriptor socket, Event::Kind origin);
+  void install(wire::MachineId machine, Descriptor socket, std::uint32_t seed, Event::Kind origin);
   void on_greeted(Acceptor::Ended ended);
   void hand_over(const Acceptor::Ended& ended);
-  void on_caller(Descriptor socket, const wire::Greeting& greeting);
+  void on_caller(Descriptor socket, std::uint32_t seed, const wire::Greeting& greeting);
   bool has_equal_settings(const wire::Greeting& greeting);
   void on_control(wire::MachineId machine, std::uint32_t events);
   void read_control(wire::MachineId machine);
