@@ -138,6 +138,21 @@ std::size_t Matcher::memory_for_rare(ByteView notice) {
   }
 }
 
+void Matcher::do_without_notices() {
+  searcher_.do_without_notices();
+  std::erase_if(deferred_, [&](const Deferred& deferred) {
+    const auto* command = std::get_if<wire::ReceiveCommand>(&deferred.command);
+    if (command == nullptr) return false;
+    const bool is_cancelled = deferred_requests_.at(command->request.value).has_value();
+    if (!is_cancelled && command->waits != 0) return false;
+    deferred_requests_.erase(command->request.value);
+    output_.fail(command->request, is_cancelled ? Cause::cancelled : Cause::envelope_limit,
+                 command->source);
+    return true;
+  });
+  start_deferred();
+}
+
 bool Matcher::has_message_for(const wire::ReceiveCommand& command) {
   return contexts_.find(command.context) != nullptr &&
          contexts_[command.context].has_message_for(as_posted(command, 0).pattern);

@@ -68,6 +68,9 @@ class Matcher {
                ? memory_for_rare(notice)
                : 0;
   }
+  /// For a host that has stopped reading the agent's notices, then and after each command. It ends
+  /// the cancels that wait for one, and the probes that were not to wait, with `envelope_limit`.
+  void do_without_notices();
   /// Whether a message is here that the receive accepts.
   bool has_message_for(const wire::ReceiveCommand& command);
   [[nodiscard]] bool is_receiving() const { return arrivals_.is_receiving(); }

@@ -158,6 +158,13 @@ void Searcher::close() {
   finish_cancels([](const Entry&, Position) { return true; });
 }
 
+void Searcher::do_without_notices() {
+  for (Entry& cancel : cancels_) {
+    if (cancel.cause == Cause::no_message) cancel.cause = Cause::envelope_limit;
+  }
+  close();
+}
+
 void Searcher::begin(const wire::SearchNotice& notice) {
   if (searches_.empty()) {
     for (ContextQueues& queues : contexts_.all()) {

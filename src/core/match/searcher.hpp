@@ -60,6 +60,8 @@ class Searcher {
   void tick();
   /// No receive will be posted any more.
   void close();
+  /// As the Matcher's.
+  void do_without_notices();
 
  private:
   /// The receiver's side of a HeldLine. A receive's serial there is its order.

@@ -93,7 +93,7 @@ Duration BackgroundWork::tend_sockets(bool serves_tasks) {
     reports_.sockets().end_use();
     return 1h;
   }
-  if (reports_.direct()->has_unread()) return {};
+  if (reports_.direct()->has_unread() && !reports_.is_starved()) return {};
   if (!serves_tasks) return next_socket_tick_ - now;
   return progress_.prepare_sockets_for(next_socket_tick_ - now, false);
 }

@@ -53,7 +53,9 @@ bool ProgressEngine::poll_sockets(bool is_test) {
 }
 
 bool ProgressEngine::read_sockets(Caller caller, Instant now) {
-  if (!reports_.sockets().is_in_use() || reports_.read_directly(caller, now) == 0) return false;
+  if (!reports_.sockets().is_in_use() || reports_.is_starved()) return false;
+  // Requests may also end as the reader begins to starve.
+  if (reports_.read_directly(caller, now) == 0 && !reports_.is_starved()) return false;
   publish_news();
   // This thread may have taken the arrival before it could wake anybody.
   wake_sleepers();

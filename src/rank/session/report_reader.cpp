@@ -77,7 +77,7 @@ bool ReportReader::finds_memory(std::size_t further_bytes) {
   const bool is_enough = !(is_low && reserve::is_spent()) &&
                          (further_bytes == 0 || reserve::could_allocate(further_bytes));
   if (is_enough || !matcher_->is_receiving()) return true;
-  is_starved_ = true;
+  if (!is_starved_.exchange(true)) matcher_->do_without_notices();
   publish_position();
   return false;
 }
@@ -95,6 +95,11 @@ void ReportReader::review_memory() {
   is_starved_ = false;
   publish_position();
   lock_.call_progress_thread();
+}
+
+void ReportReader::end_starved_command() {
+  review_memory();
+  if (is_starved()) run_matcher([&] { matcher_->do_without_notices(); });
 }
 
 /// A claim keeps its message, and takes more memory.

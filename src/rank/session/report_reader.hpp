@@ -84,11 +84,11 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
       direct_->note_command(command);
       pairs_->execute(command);
     });
+    if (is_starved()) [[unlikely]] {
+      end_starved_command();
+    }
     if (placer_.has_work()) [[unlikely]] {
       settle(Caller::application);
-    }
-    if (is_starved()) [[unlikely]] {
-      review_memory();
     }
   }
   /// These two are as the matcher's. Without one, nothing is heard.
@@ -154,6 +154,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   /// Comes before each step that takes something in, which may need so much beyond the usual.
   bool finds_memory(std::size_t further_bytes = 0);
   void tell_agent_of_memory(bool is_low);
+  void end_starved_command();
   void give_up();
   void end_matcher();
   void take_record(ByteView record);

@@ -36,5 +36,24 @@ TEST(Stalls, AReceiveFailsIfItsSenderIsLostAndForgottenDuringItsCopy) {
   EXPECT_TRUE(host.causes == std::vector{Cause::peer_unreachable});
 }
 
+TEST(Stalls, AReaderThatHasStoppedLeavesNoProbeOrCancelWaitingForANotice) {
+  SlowHost host;
+  wire::MatcherStatus status{};
+  Matcher matcher(host, status, mebibyte);
+  matcher.apply(bytes_of(wire::NewsNotice{}));
+  matcher.apply(bytes_of(wire::SearchNotice{.event = wire::SearchEvent::begin, .machine = {1}}));
+  matcher.execute(wire::ReceiveCommand{.request = {1}, .source = wire::any_peer});
+  matcher.execute(wire::CancelCommand{.request = {1}});
+  matcher.execute(wire::ReceiveCommand{
+      .mode = wire::ReceiveMode::peek, .waits = 0, .request = {2}, .source = wire::any_peer});
+  matcher.execute(wire::ReceiveCommand{.request = {3}, .source = wire::any_peer});
+  matcher.execute(wire::ReceiveCommand{.request = {4}, .source = wire::any_peer});
+  matcher.execute(wire::CancelCommand{.request = {3}});
+  ASSERT_TRUE(host.causes.empty());
+  matcher.do_without_notices();
+  const std::vector expected{Cause::cancelled, Cause::envelope_limit, Cause::cancelled};
+  EXPECT_TRUE(host.causes == expected);
+}
+
 }  // namespace
 }  // namespace orrery::core
