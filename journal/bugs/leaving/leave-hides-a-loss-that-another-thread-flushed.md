@@ -1,11 +1,15 @@
-# Leave hides a loss that another thread flushed
+# A leave hid a loss that another thread had flushed
 
 **How it showed.** A thread's buffer-only send is lost, and another thread flushes. The first thread's `leave` then succeeds, so that thread never hears of its loss.
 
 **Found by.** The independent test of suspected and documented bugs, by a model.
 
-**Likely cause.** src/rank/session/session.cpp: `Session::leave` flushes as `FlushLedger::Thread::none`, and so sees only losses that no flush has reported.
+**Cause.** `Session::leave` flushed as no thread, and so saw only the losses that no flush had reported.
 
-**Fix.** None has been tried. The finder's idea: Let it look at the calling thread's own losses too, as `flush` does.
+**Why the checks missed it.** `Endpoints.ALeaveDoesNotRepeatALossThatAFlushHasReported` demanded just that. It now demands it only where the sending thread has heard of the loss.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** A leave flushes as its calling thread.
+
+**Cost.** Such a leave now returns an error.
+
+**Test.** The case of this name, and `Endpoints.AThreadsLeaveReportsItsLossThoughAnotherThreadsFlushDidFirst`.

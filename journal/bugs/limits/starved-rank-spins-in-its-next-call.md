@@ -1,11 +1,15 @@
-# Starved rank spins in its next call
+# A starved rank spun in its next call
 
 **How it showed.** A rank has spent its reserve, and a record waits in its agent's ring. Its next wait with a timeout, or its `leave`, never returns. It spins under the session's lock, so a program with one thread never gets to free memory or to exit, and its peers wait for it.
 
 **Found by.** The independent test of the fixes to matching, by a model.
 
-**Likely cause.** src/rank/session/report_reader.cpp, `ReportReader::publish_position` ignores `is_starved_`, so `has_reports` stays true. The loop of `ProgressEngine::take_reports` ends only if that is false or the ring advances. Posts of receives and short sends drain through the same loop.
+**Cause.** A reader that had stopped for want of memory still showed its ring as ready, and `ProgressEngine::take_reports` loops until it isn't. No release had this.
 
-**Fix.** None has been tried. The finder's idea: Let `publish_position` point to `never` while the reader starves. Not tried.
+**Why the checks missed it.** They didn't: `starved_receiver` hung too, and the tester had the fix before it was finished.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** `ReportReader::publish_position` shows an empty ring while the reader starves. By its author's notes that test still hung after this change alone. [Another hang](starved-rank-waits-for-a-notice-in-a-probe.md) was then found in the code, but was not shown to be that one.
+
+**Cost.** None.
+
+**Test.** The case of this name, and `starved_receiver`.

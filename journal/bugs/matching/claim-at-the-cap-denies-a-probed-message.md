@@ -1,11 +1,15 @@
-# Claim at the cap denies a probed message
+# A claim at the cap denied a probed message
 
 **How it showed.** At the cap on envelopes, a probe finds a message, and a claim for it that doesn't wait then says no_message, though nobody has taken it. It is enough that the rank has received any other message in the last 50 ms or so. Nothing is lost, but nothing names the cap either, so a program that drains its queue until no_message ends too early.
 
 **Found by.** The independent test of a record against every promise, by a model.
 
-**Likely cause.** The probe's pick goes back to its sender. Engine::execute(EchoCommand) in src/core/commands.cpp sets at_cap only if there is no room at all, and Matcher::apply(EchoNotice) also clears it once an envelope has been freed. But Admission::invite_if_ample lets senders go on only with ample room, and otherwise at the next tick. Until then they are still held back, and the miss is reported as no_message.
+**Cause.** A probe's pick goes back to its sender. With a little room the rank no longer counted as being at the cap, but its senders were held back until the next tick. A miss in between was reported as `no_message`.
 
-**Fix.** None has been tried. The finder's idea: Give envelope_limit whenever Searcher::is_searching for a machine that the pattern covers, or let such a call wait for one pass, as a cancel does. A probe that doesn't wait takes the same path in Matcher::start.
+**Why the checks missed it.** No test freed one envelope between two looks.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** While machines hold messages back, such a miss passes through `Searcher::cancel`, which waits until they have looked. Saying `envelope_limit` was the other option, but that is an error for a rank that has room.
+
+**Cost.** A probe or claim that doesn't wait can then take a round trip, or half a second if a machine is silent.
+
+**Test.** The case of this name, and `Polling.WithALittleRoomAProbeOrClaimThatDoesNotWaitStillFindsItsMessage`.
