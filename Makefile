@@ -17,6 +17,8 @@
 #   make lint      run the linters (FILES=src/core narrows clang-tidy to the paths that match)
 
 JOBS ?= $(shell nproc)
+# For each of several builds, or sets of tests that only compute, that run side by side.
+HALF_THE_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 PREFIX ?= /usr/local
 PRESETS ?= release address thread
 # The tests with these labels only compute, so load can't change their outcome.
@@ -71,13 +73,14 @@ gate: packages
 	@$(SIDE_BY_SIDE) pure-tests-release process-tests-release TEST_JOBS=$$(( 2 * $(TEST_JOBS) )) || $(LAST_WORDS)
 
 test: packages
-	@$(SIDE_BY_SIDE) check-format check-layers check-lists lint $(PRESETS:%=build-%) $(if $(filter release,$(PRESETS)),build-cases open-mpi-5-build)
-	@$(SIDE_BY_SIDE) $(PRESETS:%=pure-tests-%) || $(LAST_WORDS)
+	@$(SIDE_BY_SIDE) check-format check-layers check-lists lint $(PRESETS:%=pure-tests-%) \
+	  $(if $(filter release,$(PRESETS)),build-cases open-mpi-5-build) JOBS=$(HALF_THE_JOBS) HALF_THE_JOBS=$(HALF_THE_JOBS) || $(LAST_WORDS)
 	@$(SIDE_BY_SIDE) $(PRESETS:%=process-tests-%) $(if $(filter release,$(PRESETS)),open-mpi-5) || $(LAST_WORDS)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) check-faults)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) cases)
 
 build-cases: build-release
+	@tools/install-other-mpis.sh
 	ninja -C build/release -j$(JOBS) cases
 
 # By themselves too, since many hold Orrery to deadlines. Those that need root are skipped without it.
@@ -149,7 +152,7 @@ test-%: build-%
 	@$(MAKE) pure-tests-$* process-tests-$*
 
 pure-tests-%: list-tests-%
-	$(CTEST) --test-dir build/$* --label-regex '$(PURE)' --parallel $$(( ($(JOBS) + 1) / 2 )) --output-junit results-pure.xml
+	$(CTEST) --test-dir build/$* --label-regex '$(PURE)' --parallel $(HALF_THE_JOBS) --output-junit results-pure.xml
 
 process-tests-%: list-tests-%
 	$(CTEST) --test-dir build/$* --label-exclude '$(PURE)' --parallel $(TEST_JOBS) --output-junit results-processes.xml
