@@ -17,8 +17,9 @@ add_test(NAME TeamSimulation.Seeds COMMAND simulate_team --seeds 1000 --most-mac
 add_test(NAME TeamSimulation.ThreeLevels COMMAND simulate_team --seeds 1 --machines 1100)
 add_test(NAME TeamSimulation.Recurring COMMAND simulate_team --recurring --seeds 300 --most-machines 8)
 add_test(NAME TeamSimulation.LateHello COMMAND simulate_team --recurring --first 14230 --most-machines 8)
+add_test(NAME TeamSimulation.Kills COMMAND simulate_team --kills --seeds 200 --most-machines 8)
 set_tests_properties(TeamSimulation.Seeds TeamSimulation.ThreeLevels TeamSimulation.Recurring
-                     TeamSimulation.LateHello PROPERTIES LABELS sim)
+                     TeamSimulation.LateHello TeamSimulation.Kills PROPERTIES LABELS sim)
 foreach(shortcut IN LISTS shortcuts)
   add_test(NAME TeamSimulation.Catches.${shortcut}
            COMMAND simulate_team_with_shortcuts --seeds 20000 --most-machines 8 --most-violations 4

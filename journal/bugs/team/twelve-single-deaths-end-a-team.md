@@ -12,4 +12,4 @@
 
 **Cost.** As there.
 
-**Test.** The case of this name, with kills and with aborts.
+**Test.** The case of this name, with kills and with aborts, and `TeamSimulation.Kills`.

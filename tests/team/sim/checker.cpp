@@ -180,6 +180,8 @@ bool Checker::may_stop(int absent) const {
     if (process.killed() || world_.places[process.rank().value].machine == absent) continue;
     if (process.member().view()->number > last->number) last = process.member().view();
   }
+  // The simulated program never crashes.
+  if (last->outcome == Ending::keeps_crashing) return false;
   if (last->outcome == Ending::no_progress) {
     return world_.faults.revocations() >= static_cast<int>(futile_view_limit);
   }

@@ -57,6 +57,14 @@ void Faults::plan_recurring() {
   world_.timeline.after(at, [this] { kill({Rank{world_.size() - 1}}); });
 }
 
+void Faults::plan_kills(Duration length) {
+  for (Duration at = 4s; at < length; at += 2s) {
+    world_.timeline.after(at,
+                          [this] { kill({Rank{int(world_.random.below(world_.size()))}}, true); });
+  }
+  lasts_until(Instant{} + length);
+}
+
 bool Faults::are_over() const {
   return world_.timeline.now() >= calm_from_;
 }
@@ -129,7 +137,7 @@ void Faults::strike(Rank victim) {
   }
 }
 
-void Faults::kill(std::vector<Rank> ranks) {
+void Faults::kill(std::vector<Rank> ranks, bool returns_at_once) {
   std::erase_if(ranks, [&](Rank rank) { return !world_.process(rank).alive(); });
   for (const Rank rank : ranks) {
     world_.timeline.trace("rank {} is killed", rank.value);
@@ -137,12 +145,12 @@ void Faults::kill(std::vector<Rank> ranks) {
   }
   auto& random = world_.random;
   // A rank's death is known at once, and a machine's only when its lease has run out.
-  const Duration detection = random.one_in(2) ? 1ms : lease_duration;
+  const Duration detection = returns_at_once || random.one_in(2) ? 1ms : lease_duration;
   review_everywhere(ranks, detection, detection / 4);
   lasts_until(world_.timeline.now() + 2 * detection);
-  if (!random.percent(restart_percent_)) return;
+  if (!returns_at_once && !random.percent(restart_percent_)) return;
 
-  const Duration absence = random.one_of<Duration>({1ms, 100ms, 3s, 15s});
+  const Duration absence = returns_at_once ? 1ms : random.one_of<Duration>({1ms, 100ms, 3s, 15s});
   lasts_until(world_.timeline.now() + absence + lease_duration);
   world_.timeline.after(absence, [this, ranks] {
     const auto all = std::make_shared<std::vector<Rank>>(ranks_where([](int) { return true; }));

@@ -28,6 +28,8 @@ class Faults {
   void plan();
   /// The same harmless thing happens again and again, which must not weaken the team for later.
   void plan_recurring();
+  /// Kills a rank at random every 2 s for that long. Each is started again at once.
+  void plan_kills(Duration length);
   [[nodiscard]] bool are_over() const;
   /// When the last passing fault has ended, and every failure detector knows that.
   [[nodiscard]] Instant calm_from() const { return calm_from_; }
@@ -55,7 +57,7 @@ class Faults {
   };
 
   void strike(Rank victim);
-  void kill(std::vector<Rank> ranks);
+  void kill(std::vector<Rank> ranks, bool returns_at_once = false);
   void cut_at(int machine, bool lasting);
   void pause(int machine, Duration length);
   void add(Cut cut, std::optional<Duration> length, bool is_noticed_at_once);

@@ -18,6 +18,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--shortcut", shortcut, "For simulate_team_with_shortcuts: which one to take");
   app.add_option("--most-violations", most_violations, "Stop after this many");
   app.add_flag("--recurring", options.recurring, "Begin with a run of outages or revocations");
+  app.add_flag("--kills", options.kills,
+               "Many kills with no checkpoint between, and no other fault");
   app.add_flag("--verbose", options.verbose, "Print the faults and views");
   CLI11_PARSE(app, argument_count, arguments);
 

@@ -29,6 +29,12 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
   founding_ = View::founding(size());
   current_.resize(size());
   for (Rank rank; rank.value < size(); ++rank.value) start_process(rank);
+  if (options.kills) {
+    step_time = 50s;
+    last_step = 1;
+    faults.plan_kills(step_time);
+    return;
+  }
   if (options.recurring) {
     step_time = std::max<Duration>(step_time, 500ms);
     last_step += 150s / step_time;

@@ -15,6 +15,7 @@ struct Options {
   int most_machines = 500;
   bool verbose = false;
   bool recurring = false;  ///< Whether the faults come after a run of outages or of revocations.
+  bool kills = false;      ///< Whether the faults are many kills with no checkpoint between.
 };
 
 struct Place {
