@@ -28,8 +28,6 @@ constexpr Duration chain_time = 10ms;
 /// rank's own thread takes four times as much.
 constexpr std::size_t piece_bytes = 128 * kibibyte;
 constexpr std::size_t piece_bytes_beside_reads = 24 * kibibyte;
-/// After a gap this long, the whole job may have been suspended.
-constexpr Duration least_suspension = 250ms;
 /// An agent that nobody owns stops waiting for its ranks after this.
 constexpr Duration attach_patience = 120s;
 
@@ -391,7 +389,7 @@ void Agent::advance_clock() {
   Duration told{};
   // A further suspension may come between the reading of the clock and that of the news.
   for (; gap >= least_suspension; gap = Clock::now() - now_) {
-    const Duration more = take_suspension(least_suspension);
+    const Duration more = take_suspension();
     if (more == Duration{}) break;
     told += more;
   }

@@ -44,7 +44,8 @@ sigset_t news_signal() {
 void end_suspension(pid_t agent, Duration length) {
   // The signal would kill an agent that has only just been started.
   const std::string status = fmt::format("/proc/{}/status", agent);
-  if ((read_field(status.c_str(), "\nSigBlk:\t", 16) >> (SIGRTMIN - 1) & 1) != 0)
+  if (length >= least_suspension &&
+      (read_field(status.c_str(), "\nSigBlk:\t", 16) >> (SIGRTMIN - 1) & 1) != 0)
     ::sigqueue(agent, SIGRTMIN,
                {.sival_int = static_cast<int>(std::min<std::int64_t>(length / 1ms, INT_MAX))});
   ::kill(agent, SIGCONT);
@@ -56,13 +57,12 @@ void keep_news_of_suspensions() {
   ::pthread_sigmask(SIG_BLOCK, &set, nullptr);
 }
 
-Duration take_suspension(Duration least) {
+Duration take_suspension() {
   Duration sum{};
   const sigset_t set = news_signal();
   const timespec at_once{};
   for (siginfo_t news{}; ::sigtimedwait(&set, &news, &at_once) > 0;) {
-    const Duration length = news.si_value.sival_int * 1ms;
-    if (news.si_code == SI_QUEUE && length >= least) sum += length;
+    if (news.si_code == SI_QUEUE) sum += news.si_value.sival_int * 1ms;
   }
   return sum;
 }

@@ -24,12 +24,15 @@ inline void begin_suspension(pid_t agent) {
 /// Whether the process with that handle bears the mark. It takes no memory from the heap.
 bool is_suspended(const Descriptor& agent);
 
+/// The agent asks only after a gap this long, so it is told of no shorter suspension.
+inline constexpr Duration least_suspension = 250ms;
+
 void end_suspension(pid_t agent, Duration length);
 
 /// Before the agent starts any thread.
 void keep_news_of_suspensions();
 
-/// The sum of those that have ended since the agent last asked, and were at least that long.
-Duration take_suspension(Duration least);
+/// The sum of those that have ended since the agent last asked.
+Duration take_suspension();
 
 }  // namespace orrery
