@@ -1,4 +1,4 @@
-# Earlier exit uses up the grace
+# Soon after another rank's death, an exit after a barrier can fail it at the others
 
 **How it showed.** What is left of exit-after-a-barrier-fails-it-at-the-others. If any rank has died 400 to 800 ms before, even one outside the group, a member that exits after a successful barrier fails that at the others.
 

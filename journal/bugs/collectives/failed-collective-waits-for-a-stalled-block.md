@@ -1,4 +1,4 @@
-# Failed collective waits for a stalled block
+# A failed collective waits for a block that a second fault has stalled
 
 **How it showed.** Amid an all-to-all of long blocks, machine 2 is cut off, and 2.6 s later the path between machines 0 and 1. Those two know after 3.5 s that the collective has failed, but say so only once they have given each other up. docs/limits.md admits that.
 

@@ -1,4 +1,4 @@
-# Segment outlives a broken context
+# A collective in shared memory hears late that its context is broken
 
 **How it showed.** Two groups share a context, and a collective of the larger fails at a rank that is not in the smaller. Without a segment, the smaller one's next collective fails. With one, 1,000 of them succeed 6 s later, although the context is closed at both members. The group then breaks at a random later time, when one member first waits 5 ms for another, and that call fails at the early member and succeeds at the late one.
 

@@ -1,4 +1,4 @@
-# Meeting listens at only one address of its name
+# A meeting listens at only one address of its name
 
 **How it showed.** All hosts know machine 0's name by an IPv4 and an IPv6 address, as from DNS. Machine 1 has no IPv6. The meeting never fills, though the two reach each other over IPv4: machine 1 says "nobody answers" until its time is up.
 

@@ -1,4 +1,4 @@
-# Large job loses leavers whose machines go together
+# A large job takes leavers for lost if their machines go together
 
 **How it showed.** In a job of 70 machines, the ranks of 64 leave with success, and their machines are switched off five seconds later, as when workers' nodes are given back. The wildcards of the ranks that stay then fail with `peer_unreachable` for a leaver. Nobody is cut off, and a job of 64 machines gets it right.
 

@@ -1,4 +1,4 @@
-# Couriers take the threads of a join
+# Under a limit on threads, couriers take those that a join needs
 
 **How it showed.** Four ranks on four cores can't join under `ulimit -u` of 40 to 60, though they run under 40 with ORRERY_COURIERS=off. Likewise 64 MPI ranks under `ulimit -n 1024` start, but can't make a window, though they can without couriers. Either refusal is clear, but names no way out that needs no higher limit.
 

@@ -1,4 +1,4 @@
-# Rings of held ranks keep endpoints from opening
+# Rings offered to held ranks keep endpoints from opening
 
 **How it showed.** An ordinary user, with the kernel's own hard limit of 4,096 files, holds 50 of 100 ranks in a debugger while the others send to them. From then on no endpoint can be opened: "cannot send a local packet: Too many references". The kernel counts by user, so that should also go for a first MPI window, a restart and the user's other jobs.
 

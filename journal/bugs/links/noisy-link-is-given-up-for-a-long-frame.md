@@ -1,4 +1,4 @@
-# Noisy link is given up for a long frame
+# A link that damages some packets is given up for a long frame
 
 **How it showed.** On a link that damages one packet in 35, a message of 256 KB makes the two machines lose each other. Messages of 16 KB get through the same link without an error.
 

@@ -1,4 +1,4 @@
-# Noisy link is given up for a long slice
+# A link that damages some packets is given up for a long slice
 
 **How it showed.** A link that has been carrying blocks begins to damage one packet in a hundred. The two machines lose each other after 2.6 s, though 99% of the packets pass. Blocks of 64 KB get through. So did those of 16 MB in 10 runs of 11, if the link was noisy before the first.
 

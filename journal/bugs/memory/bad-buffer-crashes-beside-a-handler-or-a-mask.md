@@ -1,4 +1,4 @@
-# Bad buffer crashes beside a handler or a mask
+# A bad buffer crashes a program that handles or blocks SIGSEGV
 
 **How it showed.** A send from a bad buffer ends its process, if the thread blocks all signals, as the workers of a program with sigwait do, or if the program has installed a handler for crashes after its join. docs/api.md admits both.
 

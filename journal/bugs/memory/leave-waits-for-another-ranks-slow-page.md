@@ -1,4 +1,4 @@
-# Leave waits for another ranks slow page
+# A leave waits for another rank's slow page
 
 **How it showed.** A rank reads or receives 1 MB from a neighbour, and a page of its own buffer is slow to come in. The neighbour, whose memory is all resident, then hangs in `leave`, or in dropping its send, until that page has come. The drop does so between machines too.
 

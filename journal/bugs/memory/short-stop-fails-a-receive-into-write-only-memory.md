@@ -1,4 +1,4 @@
-# Short stop fails a receive into write only memory
+# A short stop fails a receive into write-only memory
 
 **How it showed.** A rank receives blocks from another machine into an output file that it has mapped with PROT_WRITE alone. That works, unless it is stopped for 15 ms in the midst of one. The receive then fails with `bad_buffer`, its message is gone, and the send is `cancelled`.
 

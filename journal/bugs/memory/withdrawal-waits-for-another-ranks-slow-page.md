@@ -1,4 +1,4 @@
-# Withdrawal waits for another ranks slow page
+# A withdrawal waits for another rank's slow page
 
 **How it showed.** A rank reads or writes 1 MB of a neighbour's region, and a page of its own buffer is slow to come in. The neighbour, whose memory is all resident, then hangs in `Region::withdraw` until that page has come, so for good on a hung file system. Between machines it doesn't.
 

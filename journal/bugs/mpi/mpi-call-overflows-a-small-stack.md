@@ -1,4 +1,4 @@
-# MPI: call overflows a small stack
+# An MPI call overflows a small stack
 
 **How it showed.** MPI_Sendrecv dies of SIGSEGV in a thread with a stack of 16 KB, and runs there under mpirun. It takes about 14 KB of stack over Orrery, and 5 KB on Open MPI. An allreduce takes 15 KB against 4. User-level threads often have stacks of this size, and some have no guard page.
 

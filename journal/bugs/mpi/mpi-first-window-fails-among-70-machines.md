@@ -1,4 +1,4 @@
-# MPI: first window fails among 70 machines
+# The first MPI window can fail among 70 machines on a crowded host
 
 **How it showed.** With 70 machines of two ranks on four cores, MPI_Win_allocate fails though there is no fault. The start, barriers and an all-to-all work there.
 

@@ -1,4 +1,4 @@
-# MPI: gets of many origins fill their target
+# MPI gets from many origins fill their target's memory
 
 **How it showed.** Many ranks each get a few MB with a vector type from one rank, through a port of 1 Gbit/s. The target copies out the answers as fast as the requests come, some 6 MB for each origin, and no budget bounds that. Among 4,000 ranks it would be over 20 GB.
 

@@ -1,4 +1,4 @@
-# MPI: own transports abort across address families
+# Open MPI's own transports abort between IPv4 and IPv6 machines
 
 **How it showed.** Two hosts each have IPv4 and IPv6, and reach each other by both. They meet over IPv6, and one has `--listen eth0`, which gives its agent the IPv4 address. Native jobs now work like that, but MPI on Open MPI's transports aborts in its first collective: the processes are "unable to reach each other".
 

@@ -1,4 +1,4 @@
-# MPI: shared window stays in dev shm
+# A shared MPI window can stay in /dev/shm after a fault
 
 **How it showed.** Under mpirun with Orrery's components, rank 0 dies during MPI_Win_allocate_shared. The file /dev/shm/orrery-window-XXXXXX outlives the job, and keeps the memory that had been reserved until somebody removes it. Its mode is 600, so no other user can read it.
 

@@ -1,4 +1,4 @@
-# MPI: strided put takes eight times its size
+# A strided MPI put takes eight times its size in memory
 
 **How it showed.** An MPI_Put of 64 MB with a vector type of single floats takes 500 MB more at its origin. Where those can't be had, the rank aborts on an uncaught std::bad_alloc, even with MPI_ERRORS_RETURN. Under mpirun the same put takes no memory to speak of, and a twentieth of the time.
 

@@ -1,4 +1,4 @@
-# MPI: window links every two machines
+# An MPI window links every two machines
 
 **How it showed.** In a job of over 64 machines, making one MPI window links every machine to every other, though no rank accesses it. So does MPI_Dist_graph_create of a plain ring. Those are posts, so the leases never lapse. Among 4,000 ranks each window costs 32 million messages, and leaves 499 leases at each agent for good.
 

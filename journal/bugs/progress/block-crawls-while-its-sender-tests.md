@@ -1,4 +1,4 @@
-# Block crawls while its sender tests
+# A local block crawls while its sender tests in a loop
 
 **How it showed.** A rank sends a block to a rank of its own machine, and computes, with a call of `test` every 150 us. The block then moves only at the pace of those calls, 128 KB for each, or 32 KB while the pair has its first ring. At 200 us, 256 MB take 450 ms to 1.7 s, against a bound of about 115 ms. If the sender makes no call at all, they take 65 ms. It is enough that the sender waits for something, such as a halo, at the match.
 

@@ -1,4 +1,4 @@
-# Stream of small messages slows a hundredfold
+# A long stream of small messages slows a hundredfold
 
 **How it showed.** One rank calls MPI_Send with 8 B in a loop, and another MPI_Recv. Once the sender is 131,072 messages ahead, which it also gets by itself, the rate falls from millions a second to some 10,000. It stays there after the receiver has emptied its budget, so three million messages would take minutes.
 

@@ -1,4 +1,4 @@
-# Agents grow with every generation
+# Agents grow with every generation of a team
 
 **How it showed.** Every agent keeps some 550 B for each endpoint that any machine of the job has ever had, and a team opens one for each rank in each generation. Among 4,000 ranks that would be 2 MB a generation at each agent, for good. The rosters that each new link carries grow too.
 

@@ -1,4 +1,4 @@
-# Eighth generation links every two machines
+# A team's eighth generation links every two machines
 
 **How it showed.** In the eighth generation of a team on over 64 machines, every machine links to every other, all at once and in the midst of a recovery. Each fault costs up to two generations, so a job of weeks gets there after four. Among 500 machines that is 125,000 handshakes.
 

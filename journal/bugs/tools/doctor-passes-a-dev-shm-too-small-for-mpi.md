@@ -1,4 +1,4 @@
-# Doctor passes a dev shm too small for MPI
+# The doctor passes a /dev/shm that is too small for MPI
 
 **How it showed.** With a container's usual 64 MB of /dev/shm, an MPI job of eight simulated machines fails in MPI_Init, with "PMIX ERROR: OUT-OF-RESOURCE". The doctor calls that shared memory "ok" for that job, and exits with 0.
 

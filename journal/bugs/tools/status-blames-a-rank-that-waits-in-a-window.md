@@ -1,4 +1,4 @@
-# Status blames a rank that waits in a window
+# `orrery status` blames a rank that waits in an MPI window
 
 **How it showed.** A rank waits in MPI_Win_fence for a member that has not entered it, or for a window's lock that another rank holds. `orrery status` lists no wait of that rank, and names it as the straggler: "Look at rank 1 ... It has nothing posted, and holds up rank 0". The deadlock is not reported.
 

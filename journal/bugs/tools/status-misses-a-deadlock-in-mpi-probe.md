@@ -1,4 +1,4 @@
-# Status misses a deadlock in MPI probe
+# `orrery status` misses a deadlock in `MPI_Probe`
 
 **How it showed.** `orrery status` finds no deadlock and no tag mismatch if a rank waits in MPI_Probe or MPI_Mprobe. However long the job has hung, that wait is shown as some milliseconds old, and there is no finding at all. A look between two turns says that the rank has nothing posted.
 

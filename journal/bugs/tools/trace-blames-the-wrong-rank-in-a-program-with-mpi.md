@@ -1,4 +1,4 @@
-# Trace blames the wrong rank in a program with MPI
+# A trace blames the wrong rank in a program with MPI
 
 **How it showed.** An MPI program joins the job too, and marks its steps. Rank 1 is 600 ms late for a barrier, in which rank 2 waits. The trace explains that step with "compute rank 2" for its whole length, and never names rank 1. All time in MPI's calls counts as compute of whichever rank marks last.
 

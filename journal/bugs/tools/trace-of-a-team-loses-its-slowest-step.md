@@ -1,4 +1,4 @@
-# Trace of a team loses its slowest step
+# The trace of a team loses its slowest step
 
 **How it showed.** A team takes twenty steps, and goes back to a checkpoint once. No process is restarted. One step takes 900 ms, but the trace says that "4 steps took" about 20 ms each. It leaves the rest out with a false reason, "rank 2 ended 16 steps and rank 0 only 4": every rank has marked the same steps.
 

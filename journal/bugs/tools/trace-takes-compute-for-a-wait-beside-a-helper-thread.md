@@ -1,4 +1,4 @@
-# Trace takes compute for a wait beside a helper thread
+# A trace takes compute for a wait beside a helper thread
 
 **How it showed.** A rank computes for 600 ms, while its helper thread waits for events with a timeout. The trace shows none of that compute. It puts the step down to "other wait", and to the "network" for a message of 0 B.
 
