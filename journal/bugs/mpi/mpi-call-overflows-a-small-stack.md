@@ -1,11 +1,15 @@
-# An MPI call overflows a small stack
+# An MPI call overflowed a small stack
 
 **How it showed.** MPI_Sendrecv dies of SIGSEGV in a thread with a stack of 16 KB, and runs there under mpirun. It takes about 14 KB of stack over Orrery, and 5 KB on Open MPI. An allreduce takes 15 KB against 4. User-level threads often have stacks of this size, and some have no guard page.
 
 **Found by.** The independent test of assumptions about the host, by a model.
 
-**Likely cause.** may_have_absent_page (src/rank/session/placer.cpp) keeps 8 KB of flags on the caller's stack. That is by reading, and it is where mpi-window-thread-overflows-beside-thread-locals was seen to crash.
+**Cause.** `may_have_absent_page` in src/rank/session/placer.cpp kept 8 KB of flags on its caller's stack.
 
-**Fix.** None has been tried. The finder's idea: Ask mincore in pieces, or keep the flags in the Placer. Document the stack that a call needs.
+**Why the checks missed it.** A thread's default stack is megabytes long.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** It asks the kernel about 512 pages at a time. How much stack the deepest call now needs has not been measured.
+
+**Cost.** A system call for each 2 MB over which a buffer is spread, where one did for 32 MB. Not measured.
+
+**Test.** The case of this name.
