@@ -1,0 +1,11 @@
+# A machine's only MPI rank runs alone behind a daemon and a named pipe
+
+**How it showed.** If a daemon starts each rank's MPI program without the rank's environment, with its output in a named pipe, the launcher notices only on a machine with two such ranks. With one on each machine, each runs as a job of its own, and the status is 0.
+
+**Found by.** The author of a related fix, a model.
+
+**Cause.** A named pipe counts only if two ranks of a machine each read from their own copy of the program. A single one looks like a serial tool that feeds a job without MPI.
+
+**Fix.** None yet. Counting every named pipe [failed a sound job](mpi-program-that-feeds-a-fifo-fails-a-job-without-mpi.md).
+
+**Test.** The case of this name, which is expected to fail.
