@@ -36,7 +36,8 @@ TEST(Galaxy, GivesTheSameAnswerOnAnyNumberOfMachines) {
 
 TEST(Galaxy, GivesTheSameAnswerAfterLosingAMachineAnAgentAndARank) {
   const Scratch scratch;
-  Command calm({GALAXY, "400", "200", scratch / "calm"});
+  // With as many ranks, the reference keeps up with the job on a busy host.
+  Command calm(orrery_run("--machines 3", {GALAXY, "400", "200", scratch / "calm"}));
   // Opening a pipe blocks, so the job can't finish before the faults, however long they take.
   ASSERT_EQ(::mkfifo((scratch / "pipe").c_str(), 0600), 0);
   std::filesystem::create_hard_link(scratch / "pipe", scratch / "picture");
@@ -54,8 +55,6 @@ TEST(Galaxy, GivesTheSameAnswerAfterLosingAMachineAnAgentAndARank) {
   const Command reader(shell("exec cat " + scratch / "pipe" + " > /dev/null"));
 
   ASSERT_EQ(job.wait(), 0);
-  // One process does the work of three there, so on a busy host it can be far behind.
-  for (std::size_t marks = 1; marks <= 4; ++marks) calm.await(R"((step \d+))", marks);
   ASSERT_EQ(calm.wait(), 0);
   const Words digests = find_all(job.output(), R"((\d+ stars end with the digest \w+))");
   EXPECT_THAT(digests, testing::AllOf(testing::Not(testing::IsEmpty()),

@@ -6,7 +6,7 @@
 
 **Cause.** A reader that had stopped for want of memory still showed its ring as ready, and `ProgressEngine::take_reports` loops until it isn't. No release had this.
 
-**Why the checks missed it.** They didn't: `starved_receiver` hung too, and the tester had the fix before it was finished.
+**Why the checks missed it.** They didn't: `starved_receiver` hung too.
 
 **Fix.** `ReportReader::publish_position` shows an empty ring while the reader starves. By its author's notes that test still hung after this change alone. [Another hang](starved-rank-waits-for-a-notice-in-a-probe.md) was then found in the code, but was not shown to be that one.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Of 1 and 200, `MPI_Allreduce` and `MPI_Reduce_local` chose different maxima.
 
-**Found by.** An independent test, by a model, as a lead.
+**Found by.** An independent test, by a model.
 
 **Cause.** Open MPI builds that type from a signed byte, but its operators take it for unsigned. Orrery's collectives went by the first.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A mark and five letters passed as a secret of eight. The same phrase with and without the mark made two secrets.
 
-**Found by.** An independent test, by a model, as a lead.
+**Found by.** An independent test, by a model.
 
 **Cause.** The text was taken as bytes, and each of its three readers trimmed it differently.
 

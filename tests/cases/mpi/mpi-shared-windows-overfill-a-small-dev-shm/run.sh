@@ -5,12 +5,12 @@
 . "$(dirname "$0")/../../lib.sh"
 on_both_transports
 mpi_program tables.c
+unshare --mount true || lacks "mount namespaces"
 hosts 1
 unset ORRERY_SECRET
-on 0 unshare --mount sh -c 'mount -t tmpfs -o size=64m tmpfs /dev/shm || exit 99; exec "$@"' - \
+on 0 unshare --mount sh -c 'mount -t tmpfs -o size=64m tmpfs /dev/shm && exec "$@"' - \
   timeout -k 5 30 "$orrery" run --mpi-transport "$TRANSPORT" --ranks-per-machine 2 -- "$work/tables" > "$work/said" 2>&1 < /dev/null
 status=$?
-((status == 99)) && lacks "mount namespaces"
 ((status == 0)) && held "$(grep '^filled' "$work/said") of 2 windows"
 tail -1 "$work/said"
 broken "the job ended with $status"
