@@ -107,8 +107,8 @@ void Member::leave() {
 /// Nobody is told of a clean leave. So the others would wait for this process if it led a ballot,
 /// and keep it as a voter. Several are told, as those may be about to go too.
 void Member::announce_leave() {
-  has_left_ = view()->number == 0 || !environment_.is_member() ||
-              view()->duties[environment_.self.rank.value].slot != no_slot;
+  has_left_ =
+      !environment_.is_member() || view()->duties[environment_.self.rank.value].slot != no_slot;
   const auto tell_some = [this](const std::vector<Rank>& ranks, auto news) {
     std::vector<Rank> others = environment_.reachable(ranks);
     std::erase(others, environment_.self.rank);
@@ -124,19 +124,45 @@ void Member::announce_leave() {
 
 /// One process decides this for all, so that those who have gone always leave a quorum behind.
 void Member::release_leavers() {
+  if (view()->number == 0) return release_founders();
   if (revoked() || view()->participants.empty()) return;
   if (view()->participants.front() != environment_.self.rank) return;
   for (const auto& [rank, token] : leavers_) {
     if (!view()->names(rank, token) || !term_.released.insert(rank).second) continue;
-    std::vector<Rank> voters = environment_.reachable(view()->members);
-    std::erase_if(voters, [this](Rank voter) {
-      return leavers_.contains(voter) && view()->names(voter, leavers_.at(voter));
-    });
-    if (!view()->is_quorum(voters.size(),
-                           std::ranges::binary_search(voters, view()->members.front())))
-      return revoke();
+    if (!outlive_any_machine(environment_.reachable(staying_members()))) return revoke();
     environment_.send(rank, Released{});
   }
+}
+
+/// Leavers need not wait for a first view for which too few members stay.
+void Member::release_founders() {
+  if (leavers_.empty() && !is_leaving()) return;
+  if (staying_members().size() >= environment_.shape.fewest_slots) return;
+  for (const auto& [rank, token] : leavers_) {
+    if (term_.released.insert(rank).second) environment_.send(rank, Released{});
+  }
+  has_left_ = is_leaving();
+}
+
+std::vector<Rank> Member::staying_members() const {
+  std::vector<Rank> members = view()->members;
+  std::erase_if(members, [this](Rank rank) {
+    if (rank == environment_.self.rank) return is_leaving();
+    return leavers_.contains(rank) && view()->names(rank, leavers_.at(rank));
+  });
+  return members;
+}
+
+bool Member::outlive_any_machine(const std::vector<Rank>& voters) const {
+  std::map<int, std::size_t> votes_by_machine;
+  for (const Rank voter : voters) ++votes_by_machine[environment_.host.machine_of(voter)];
+  const Rank first = view()->members.front();
+  const bool first_votes = std::ranges::binary_search(voters, first);
+  return std::ranges::all_of(votes_by_machine, [&](const auto& lost) {
+    const auto& [machine, votes] = lost;
+    return view()->is_quorum(voters.size() - votes,
+                             first_votes && machine != environment_.host.machine_of(first));
+  });
 }
 
 void Member::tick() {
@@ -447,7 +473,7 @@ void Member::say_hello() {
 }
 
 bool Member::wants_repair() const {
-  if (!environment_.is_member()) return true;
+  if (!environment_.is_member()) return !is_leaving();
   const auto suspected = [&](Rank rank) {
     return environment_.suspects(rank) || flaps_.distrusts(rank);
   };

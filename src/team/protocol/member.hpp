@@ -36,8 +36,8 @@ class Member {
   void trust(Rank rank);
   /// Ends the present view.
   void revoke();
-  /// The process is about to go. A spare of a running team still votes until the others can do
-  /// without that, for at most `phase_limit`.
+  /// The process is about to go. A member with no slot, as all are before the first view, still
+  /// votes until the others can do without that, for at most `phase_limit`.
   void leave();
   [[nodiscard]] bool lingers() const {
     return is_leaving() && !has_left_ && outcome_ == Ending::running;
@@ -86,6 +86,11 @@ class Member {
   void ask_for_repairs();
   void announce_leave();
   void release_leavers();
+  void release_founders();
+  [[nodiscard]] std::vector<Rank> staying_members() const;
+  /// Whether these members are a quorum without any one of their machines. They are in ascending
+  /// order, and include this process.
+  [[nodiscard]] bool outlive_any_machine(const std::vector<Rank>& voters) const;
   [[nodiscard]] bool is_leaving() const { return leaves_by_ != never; }
   void adopt(SharedView view);
   void freeze();
