@@ -283,6 +283,11 @@ SweepReply Member::answer(const SweepRequest& request) {
   term_.promised = request.ballot;
   if (proposer_.ballot() && *proposer_.ballot() < request.ballot) proposer_.stop();
   election_.follow(request.ballot);
+  // A leader with a slot would have gone at once if it were leaving, so it needs this vote to go
+  // on.
+  if (is_leaving() && view()->duties[request.ballot.leader.value].slot != no_slot) {
+    leaves_by_ = environment_.now + leavers_wait_for_ballot;
+  }
   if (request.obstacle != Ending::no_quorum) term_.obstacle = request.obstacle;
 
   if (request.phase == Phase::prepare) {

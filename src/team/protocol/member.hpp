@@ -37,7 +37,8 @@ class Member {
   /// Ends the present view.
   void revoke();
   /// The process is about to go. A member with no slot, as all are before the first view, still
-  /// votes until the others can do without that, for at most `phase_limit`.
+  /// votes until the others can do without that. It goes after `phase_limit`, unless a member with
+  /// a slot keeps asking for its vote.
   void leave();
   [[nodiscard]] bool lingers() const {
     return is_leaving() && !has_left_ && outcome_ == Ending::running;

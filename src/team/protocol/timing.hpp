@@ -24,6 +24,8 @@ inline constexpr Duration wait_for_suspects = 250ms;
 inline constexpr Duration phase_limit = 5s;
 /// How long a member leaves the field to a leader that it has heard and doesn't suspect.
 inline constexpr Duration leader_lease = phase_limit + 1500ms;
+/// How long a spare that leaves waits for such a leader's next ballot, which follows a back-off.
+inline constexpr Duration leavers_wait_for_ballot = leader_lease + 2s;
 /// Members stand for leader in order. Each interval doubles the number that may.
 inline constexpr Duration candidate_interval = 500ms;
 /// The interval at which `Ready` and `Ended` are repeated until they are answered.

@@ -1,0 +1,28 @@
+// Takes 300 steps of 10 ms. The ranks from 3 on are spares, and leave as soon as they have joined.
+#include <csignal>
+#include <cstdlib>
+#include <orrery/team.hpp>
+#include <thread>
+
+using namespace std::chrono_literals;
+
+int main() {
+  const int rank = std::atoi(std::getenv("ORRERY_RANK"));
+  const bool control = std::getenv("CONTROL") != nullptr;
+  auto team = orrery::Team::join({.patience = 6s}).value();
+  if (rank >= 3) {
+    if (control) std::this_thread::sleep_for(1s);
+    return 0;
+  }
+  const auto attempt = [&](orrery::Generation& now) -> orrery::Result<> {
+    for (auto step = now.step() + 1; step <= 300; ++step) {
+      std::this_thread::sleep_for(10ms);
+      if (auto met = now.group().barrier(); !met) return met;
+      if (step != 10) continue;
+      if (auto saved = now.save(step, std::span{&step, 1}); !saved) return saved;
+    }
+    return now.finish();
+  };
+  while (auto now = team.next()) (void)attempt(*now);
+  return team.outcome() == orrery::TeamOutcome::finished ? 0 : 1;
+}
