@@ -70,12 +70,15 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   }
   /// Ends either state if there is memory again.
   void review_memory();
-  /// While memory is short, only a receive that can free some is let in, or a look at its message.
-  bool has_memory_for(const wire::ReceiveCommand& command) {
+  bool still_starves() {
     if (is_starved()) [[unlikely]] {
       review_memory();
     }
-    return (!reserve::is_low() && !is_starved()) || has_message_for(command);
+    return is_starved();
+  }
+  /// While memory is short, only a receive that can free some is let in, or a look at its message.
+  bool has_memory_for(const wire::ReceiveCommand& command) {
+    return (!still_starves() && !reserve::is_low()) || has_message_for(command);
   }
 
   template <ForMatcher Command>

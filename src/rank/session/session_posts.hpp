@@ -15,6 +15,10 @@ inline void fill_in(Completion& completion, const wire::CompletionReport& report
   completion.protocol = report.protocol;
 }
 
+inline wire::PeerId source_of(const Intent& intent) {
+  return intent.peer == any_source ? wire::any_peer : intent.members->table.peer_of(intent.peer);
+}
+
 inline RequestState& Session::begin(const Intent& intent) {
   RequestState& request = requests_.take();
   request.session = this;
@@ -38,7 +42,15 @@ inline RequestState& Session::admit_and_submit(const Intent& intent, Command& co
                                                ByteSpan copy) {
   Refusal refusal = admit(intent);
   if constexpr (is_receive<Command>) {
-    if (!refusal && !intent.urgent && !reports_.has_memory_for(command)) refusal = out_of_memory;
+    if (!refusal && !intent.urgent) {
+      command.source = source_of(intent);
+      if (!reports_.has_memory_for(command)) refusal = out_of_memory;
+    }
+  } else if constexpr (std::is_same_v<Command, wire::SendCommand> ||
+                       std::is_same_v<Command, wire::AccessCommand> ||
+                       std::is_same_v<Command, wire::StatisticsCommand>) {
+    // Its completion would stay with the agent, so not even its drop could end.
+    if (!refusal && !intent.urgent && reports_.still_starves()) refusal = out_of_memory;
   }
   if constexpr (requires { command.context; }) {
     if (!refusal && is_of_broken_group(intent, command.context)) refusal = {Cause::peer_returned};
@@ -65,8 +77,7 @@ inline RequestState& Session::submit(const Intent& intent, Command& command, Byt
     courier_buffers_.begin(request.id, command.buffer);
   }
   if constexpr (requires { command.source; }) {
-    command.source =
-        intent.peer == any_source ? wire::any_peer : intent.members->table.peer_of(intent.peer);
+    command.source = source_of(intent);
   } else if constexpr (requires { command.peer; }) {
     if (intent.members != nullptr) command.peer = intent.members->table.peer_of(intent.peer);
   }

@@ -1,0 +1,11 @@
+# After a burst, the provider takes injected writes for a peer that has closed
+
+**How it showed.** After an earlier burst of 1,000, fi_inject_write to a peer that has closed returns 0 a hundred times in two seconds. Without the burst, the third is refused. The queue does get an error entry, so only a program that doesn't read it is misled.
+
+**Found by.** The independent test of the last fixes to the provider, by a model.
+
+**Likely cause.** Endpoint::track in src/provider/completions.cpp collects finished requests only when no place is vacant, and the burst has left many. Peers::check_injections sees only buffer-only sends.
+
+**Fix.** None has been tried. The finder's idea: Collect finished requests in Endpoint::admit_update, once a millisecond. Not tried.
+
+**Test.** The case of this name, which is marked as open.
