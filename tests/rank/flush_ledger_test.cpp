@@ -56,5 +56,27 @@ TEST_F(FlushLedgerTest, AFlushDoesNotTakeAwayTheLossOfALaterSend) {
   EXPECT_EQ(flush_now(2), Cause::peer_left);
 }
 
+TEST(FlushLedger, ALeaveRepeatsOnlyALossThatTheApplicationHasNotRecoveredFrom) {
+  const FlushLedger::Thread sender{1};
+  const auto leave_after = [&](std::vector<FlushLedger::Peer> recovered, bool is_reported) {
+    FlushLedger ledger;
+    const auto flush_as = [&](FlushLedger::Thread thread) {
+      FlushLedger::Flush call{.count = 2, .thread = thread};
+      ledger.begin(call);
+      ledger.end(call);
+      return call.loss ? call.loss->cause : Cause::none;
+    };
+    ledger.note_loss(0, {.cause = Cause::peer_stopped}, sender, 7);
+    ledger.note_loss(1, {.cause = Cause::peer_died}, sender, 8);
+    if (is_reported) flush_as(FlushLedger::Thread{2});
+    for (const FlushLedger::Peer peer : recovered) ledger.note_recovery(peer);
+    ledger.prepare_to_leave(sender);
+    return flush_as(sender);
+  };
+  EXPECT_EQ(leave_after({7}, true), Cause::peer_died);
+  EXPECT_EQ(leave_after({7, 8}, true), Cause::none);
+  EXPECT_EQ(leave_after({7, 8}, false), Cause::peer_stopped);
+}
+
 }  // namespace
 }  // namespace orrery::rank

@@ -8,8 +8,11 @@
 
 **Why the checks missed it.** `Endpoints.ALeaveDoesNotRepeatALossThatAFlushHasReported` demanded just that. It now demands it only where the sending thread has heard of the loss.
 
-**Fix.** A leave flushes as its calling thread.
+**Fix.** A leave flushes as its calling thread, but leaves out a loss that another flush has reported and whose peer's return has been acknowledged.
 
-**Cost.** Such a leave now returns an error.
+Without that exception, [an older bug](leave-repeats-an-old-loss.md) came back: the fault plan `short` had 16 false alarms, from leaves that failed for peers which had long been back. An excuse in its checker was written
+and thrown away, since such an error hides the leave's own result, from users and from the checker's other rules.
+
+**Cost.** Such a leave now returns an error. Acknowledging a return walks the unfinished buffer-only sends, and each request takes 8 B more.
 
 **Test.** The case of this name, and `Endpoints.AThreadsLeaveReportsItsLossThoughAnotherThreadsFlushDidFirst`.

@@ -19,6 +19,8 @@ class FlushLedger {
   /// Unlike the system's ids, this is never used again.
   enum class Thread : std::uint64_t { none };
 
+  using Peer = std::uint32_t;  ///< As in a PeerEvent.
+
   static Thread this_thread() {
     static std::atomic<std::uint64_t> count = 0;
     thread_local const Thread own{++count};
@@ -40,8 +42,11 @@ class FlushLedger {
     if (const auto own = owed_.find(flush.thread); own != owed_.end()) fail(flush, own->second);
   }
 
-  void note_loss(std::uint64_t send, const Error& error, Thread sender = Thread::none) {
+  /// There is no `peer` if its return has been acknowledged since the send.
+  void note_loss(std::uint64_t send, const Error& error, Thread sender = Thread::none,
+                 std::optional<Peer> peer = Peer{}) {
     if (sender != Thread::none) owed_.try_emplace(sender, error);
+    if (sender != Thread::none && peer) note_unrecovered(sender, *peer, error);
     for (Flush* flush : under_way_) {
       if (send < flush->count) fail(*flush, error);
     }
@@ -49,10 +54,30 @@ class FlushLedger {
     if (!youngest_ || send > youngest_->send) youngest_ = {send, error};
   }
 
+  /// The application has acknowledged that peer's return.
+  void note_recovery(Peer peer) {
+    for (const auto& [thread, error] : owed_) unrecovered_.erase({thread, peer});
+  }
+
+  /// A leave repeats another flush's report only if the application has not recovered from that
+  /// loss.
+  void prepare_to_leave(Thread thread) {
+    const auto own = owed_.find(thread);
+    if (own == owed_.end() || has_missed_a_peer_) return;
+    const auto rest = unrecovered_.lower_bound({thread, 0});
+    if (rest != unrecovered_.end() && rest->first.first == thread) {
+      own->second = rest->second;
+    } else {
+      owed_.erase(own);
+    }
+  }
+
   /// The flush must return its `loss`, which stands for all that it covers.
   void end(const Flush& flush) {
     std::erase(under_way_, &flush);
-    owed_.erase(flush.thread);
+    if (owed_.erase(flush.thread) > 0)
+      std::erase_if(unrecovered_,
+                    [&](const auto& loss) { return loss.first.first == flush.thread; });
     if (youngest_ && youngest_->send < flush.count) youngest_.reset();
     if (first_ && first_->send < flush.count) first_ = youngest_;
   }
@@ -72,6 +97,14 @@ class FlushLedger {
     flush.failed.store(true, std::memory_order_release);
   }
 
+  void note_unrecovered(Thread sender, Peer peer, const Error& error) {
+    try {
+      unrecovered_.try_emplace({sender, peer}, error);
+    } catch (const std::bad_alloc&) {
+      has_missed_a_peer_ = true;
+    }
+  }
+
   std::vector<Flush*> under_way_;  ///< At most one for each thread.
   /// Of the losses that no flush has reported: the first to be noted, and that of the latest send.
   std::optional<Loss> first_;
@@ -79,6 +112,9 @@ class FlushLedger {
   NodeReserve<sizeof(Error) + 64> reserve_{usual_threads};
   /// For each thread, the first loss of its own sends since it last flushed.
   std::pmr::map<Thread, Error> owed_{&reserve_};
+  /// The same for each peer, until its return is acknowledged.
+  std::map<std::pair<Thread, Peer>, Error> unrecovered_;
+  bool has_missed_a_peer_ = false;  ///< For want of memory.
 };
 
 }  // namespace orrery::rank

@@ -249,6 +249,10 @@ Result<> Session::leave() {
 
 /// The farewell cancels what is unfinished, so no loss may cut the other sends short.
 Result<> Session::finish_sending() {
+  {
+    const Lock held(lock_);
+    buffered_.prepare_to_leave();
+  }
   const Deadline usual_end(200ms);
   Result<> flushed = flush(usual_end, forever);
   // Other members may still need the last messages of a collective that has succeeded here.

@@ -177,7 +177,10 @@ void Session::acknowledge(const PeerEvent& event, bool give_up) {
     await_room(held, sizeof(wire::BreakGroupsCommand));
   if (phase() != Phase::attached || event.epoch != epoch().value) return;
   if (!peers_.knows(event)) return;
-  if (peers_.acknowledge(event) && command.peer == attachment_.reply.self) sent_in_vain_ = false;
+  if (peers_.acknowledge(event)) {
+    if (command.peer == attachment_.reply.self) sent_in_vain_ = false;
+    buffered_.note_recovery(event.peer);
+  }
   write(command);
 }
 

@@ -174,7 +174,7 @@ Result<> Session::send_buffered(const Intent& intent, wire::SendCommand& command
 
   RequestState& request = submit(intent, command, copy);
   request.charged = peer;
-  buffered_.add(request);
+  buffered_.add(request, command.peer);
   return {};
 }
 
