@@ -25,3 +25,19 @@ A case compiles its own program when it is run by hand or against another checko
 | The galaxy's test of losses, which once failed after 93 s under AddressSanitizer | It passed 36 runs of 36 there. The guess that it hangs if its faults come after the last step was wrong: 12 runs of 12 passed so. | Nothing. The failure is unexplained. |
 | `MpiCollectives` under ThreadSanitizer | The slowest took 21 s of its 60. | Nothing. |
 | `agent-runs-out-of-endpoints` | It took 136 s, 188 s under a profiler, and over its limit of 200 s, which skips it. Two walks over all seats take a tenth of the samples, and the kernel has most of the rest. | Nothing. |
+
+## With 630 cases
+
+CI took 45 minutes with 470 cases, and runs twice for each submission, in fresh clones.
+
+| Change | Why |
+|---|---|
+| ccache goes by paths within the checkout, also for Open MPI 5 | A clone in another folder had found nothing. The core's tests still missed, until their precompiled header was named without its full path. |
+| clang-tidy skips an input that has passed | A few files took 16 s, and then 1 s. A finding that was planted in a header was still reported. |
+| Each preset's computing tests start when it is built, and each build gets half of the cores | Five builds had each started a job for every core, and the tests had waited for the slowest. |
+
+The first run with these took 32 minutes, beside other work and with nearly all of the product to compile: 14 to build, lint and run the computing tests, 9 for the tests with processes, 1 for the faults and 8 for the cases.
+The changes were not timed apart, and the 45 minutes may be of another host.
+
+Of the suspects above, [the galaxy's test](bugs/tools/galaxy-test-outruns-its-reference.md) now has a likely cause. `agent-runs-out-of-endpoints` has a flat profile, and now limits each open instead of their sum.
+Two further causes of failures by chance were [in the matcher](bugs/matching/first-loss-indexes-every-receive.md) and [in the cases' clean-up](bugs/tools/case-kills-a-reused-process-id.md).

@@ -1,0 +1,30 @@
+# What the fixes after version 0.2 cost
+
+**The question.** An earlier set of fixes made the step 65% slower. Did these?
+
+**Method.** 1eade504 and the new code ran alternately on a 32-core EPYC virtual machine that did nothing else. Each cell is the median, with the range. No run had an error.
+
+    orrery bench larkspur --machines 3 --ranks-per-machine 8 --cores-per-machine 8 --steps 12 --seed $RANDOM
+    orrery bench latency
+    orrery bench collectives --machines 3 --ranks-per-machine 8 --cores-per-machine 8
+
+The first series has three runs each, and the second five. In the second, the host held cores back for up to 8 s of a run, against 0.15 s in the first.
+
+| | 1eade504 | 5fcf3d27 | 1eade504 | f296ca62 |
+|---|---|---|---|---|
+| The full step, ms | 493 (486-494) | 497 (489-499) | 519 (505-545) | 512 (509-539) |
+| `send`, us one way | 10.6 (10.3-11.0) | 10.1 (8.0-11.3) | 11.5 (10.1-15.1) | 12.5 (8.1-13.7) |
+| `send_buffered`, us one way | 8.6 (6.8-8.7) | 8.6 (6.7-8.9) | 9.8 (6.8-10.7) | 8.9 (7.2-10.2) |
+| Barrier, us | 31.7 (28.5-32.3) | 33.2 (31.3-33.8) | 35.0 (31.3-45.1) | 41.2 (33.3-49.3) |
+| Allreduce of 8 B, us | 33.1 (30.5-33.3) | 33.2 (26.4-33.3) | 39.8 (31.7-40.4) | 44.3 (37.1-45.6) |
+| Allreduce of 1 MB, ms | 2.22 (1.99-2.23) | 2.27 (2.06-2.54) | 2.94 (2.05-3.00) | 2.83 (2.14-3.15) |
+| Alltoall of 64 KB, ms | 4.03 (3.69-4.07) | 3.86 (3.70-3.88) | 3.84 (3.61-4.29) | 4.35 (3.46-5.39) |
+
+The step may have become 1% slower: it was so in each pair of the quiet series. The barrier's median is 5% and 18% higher, with ranges that overlap. No fix was timed by itself, and the few after f296ca62 not at all.
+
+**Costs that these don't see.** Each bug's page has its own. The largest are:
+
+- A round trip of the provider's `fi_writedata` takes [over twice as long](bugs/provider/provider-drops-the-completions-of-a-dead-origins-writes.md).
+- An agent that is denied cross-memory calls makes [under half as many atomics](bugs/memory/writes-pass-mprotect-without-cross-memory.md).
+- After a crash, a collective's error [may come 450 ms later](bugs/collectives/exit-after-a-barrier-fails-it-at-the-others.md).
+- The wire's version is new, and [the changelog](../CHANGELOG.md) has the upgrade steps.
