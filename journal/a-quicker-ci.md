@@ -26,7 +26,7 @@ A case compiles its own program when it is run by hand or against another checko
 | `MpiCollectives` under ThreadSanitizer | The slowest took 21 s of its 60. | Nothing. |
 | `agent-runs-out-of-endpoints` | It took 136 s, 188 s under a profiler, and over its limit of 200 s, which skips it. Two walks over all seats take a tenth of the samples, and the kernel has most of the rest. | Nothing. |
 
-## With 630 cases
+## With 645 cases
 
 CI took 45 minutes with 470 cases, and runs twice for each submission, in fresh clones.
 
