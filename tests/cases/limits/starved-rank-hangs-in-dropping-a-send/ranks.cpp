@@ -38,6 +38,7 @@ int main(int, char** arguments) {
     std::this_thread::sleep_for(500ms);
     for (std::uint32_t context = std::getenv("CONTROL") ? 100 : 12'000; context > 0; --context)
       world.with_context({context}).value().send_buffered(Rank{0}, Tag{1}, {}).value();
+    if (std::string_view(arguments[1]) == "barrier") std::ignore = world.barrier();
     std::ignore = world.receive(Rank{0}, Tag{2}, {}).wait(20s);
     return 0;
   }
@@ -53,6 +54,8 @@ int main(int, char** arguments) {
     earlier = {};
   } else if (std::string_view(arguments[1]) == "send") {
     std::ignore = world.send(Rank{1}, Tag{3}, {}).wait(300ms);
+  } else if (std::string_view(arguments[1]) == "barrier") {
+    std::ignore = world.barrier();
   } else {
     std::ignore = job.statistics();
   }

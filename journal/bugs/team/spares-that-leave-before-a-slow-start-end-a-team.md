@@ -1,0 +1,11 @@
+# A team never starts if most members leave before a slow rank joins
+
+**How it showed.** Three ranks are to work, and one takes 7 s to start. Four spares destroy their Teams right after the join. The team never starts, though the three reach each other well within the patience.
+
+**Found by.** The independent test of the last fixes to leaving, by a model.
+
+**Likely cause.** Member::answer in src/team/protocol/member.cpp prolongs a leaver's wait only for a leader with a slot, and nobody has one before the first view.
+
+**Fix.** None has been tried. The finder's idea: Prolong it in view 0 for any leader that is not leaving. Not tried.
+
+**Test.** The case of this name, which is marked as open.
