@@ -41,3 +41,6 @@ The changes were not timed apart, and the 45 minutes may be of another host.
 
 Of the suspects above, [the galaxy's test](bugs/tools/galaxy-test-outruns-its-reference.md) now has a likely cause. `agent-runs-out-of-endpoints` has a flat profile, and now limits each open instead of their sum.
 Two further causes of failures by chance were [in the matcher](bugs/matching/first-loss-indexes-every-receive.md) and [in the cases' clean-up](bugs/tools/case-kills-a-reused-process-id.md).
+
+`mpi-is-told-less-of-its-host-than-under-mpirun` failed by chance once "cannot run" was no skip any more. The first guess, that two mpiruns remove each other's session folder, did not show in 289 starts.
+The case makes mpirun's file of ranks from lines that two ranks print. In all 13 failures of 115 runs, rank 1 came first, which mpirun refuses. With the lines sorted, 119 runs of 119 held.

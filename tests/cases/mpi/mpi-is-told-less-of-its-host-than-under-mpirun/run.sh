@@ -17,6 +17,7 @@ compare "$(facts $mpirun --bind-to none)" "$(facts $job --bind none --)"
 
 # mpirun takes the kernel's numbers of the cores only if each has one hardware thread.
 grep -q '[,-]' /sys/devices/system/cpu/cpu0/topology/thread_siblings_list && held "the facts of unbound ranks are mpirun's"
-on 0 $job --bind core -- sh -c 'echo "rank $ORRERY_RANK=localhost slot=$(taskset -cp $$ | cut -d" " -f6)"' > "$work/ranks" < /dev/null
+# The ranks print in any order, and mpirun refuses a file in which rank 1 comes first.
+on 0 $job --bind core -- sh -c 'echo "rank $ORRERY_RANK=localhost slot=$(taskset -cp $$ | cut -d" " -f6)"' < /dev/null | sort > "$work/ranks"
 compare "$(facts $mpirun --mca rmaps_rank_file_physical 1 --rankfile "$work/ranks")" "$(facts $job --bind core --)"
 held "the facts are mpirun's"
