@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
+#include <sys/eventfd.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -15,16 +16,20 @@ namespace {
 using enum WordLocks::Outcome;
 
 constexpr off_t word_bytes = sizeof(std::uint64_t);
+constexpr off_t band_bytes = off_t{1} << 52;
 
 struct Range {
+  [[nodiscard]] struct flock to_lock() const {
+    return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
+  }
+
   off_t start;
   off_t length;
 };
 
 WordLocks::Outcome with_range(const Descriptor& file, Range range,
                               absl::FunctionRef<WordLocks::Outcome()> update) {
-  struct flock lock = {
-      .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = range.start, .l_len = range.length};
+  struct flock lock = range.to_lock();
   if (::fcntl(file.get(), F_OFD_SETLK, &lock) != 0) return errno == EAGAIN ? busy : failed;
   const WordLocks::Outcome outcome = update();
   lock.l_type = F_UNLCK;
@@ -32,10 +37,26 @@ WordLocks::Outcome with_range(const Descriptor& file, Range range,
   return outcome;
 }
 
-/// The file for shared words has a band for each place in a page. A word gets one byte of its band,
+/// Whether somebody has locked more than `longest` bytes at once, within that range.
+bool has_longer_lock(const Descriptor& file, Range range, off_t longest) {
+  struct flock lock = range.to_lock();
+  return ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK &&
+         (lock.l_len == 0 || lock.l_len > longest);
+}
+
+/// Any program can lock the host's file. So a lock that is too long to be an agent's is passed
+/// over, and so is a system that allows none there.
+WordLocks::Outcome with_range_of_host(const Descriptor& file, Range range,
+                                      absl::FunctionRef<WordLocks::Outcome()> update) {
+  std::optional<WordLocks::Outcome> outcome;
+  const WordLocks::Outcome locked = with_range(file, range, [&] { return *(outcome = update()); });
+  if (outcome) return *outcome;
+  return locked == failed || has_longer_lock(file, range, band_bytes) ? update() : busy;
+}
+
+/// A file for shared words has a band for each place in a page. A word gets one byte of its band,
 /// by a hash that is the same in every agent, or all of it if its own file is not known.
 Range range_for(ipc::FilePlace place) {
-  constexpr off_t band_bytes = off_t{1} << 52;
   const auto band = static_cast<off_t>(place.offset % page_bytes) / word_bytes * band_bytes;
   if (place.inode == ipc::MemoryMap::unknown_file) return {band, band_bytes};
   const std::array<unsigned char, crypto_shorthash_KEYBYTES> key{};
@@ -70,7 +91,7 @@ Descriptor open_for_locks(const std::string& path) {
 WordLocks::~WordLocks() {
   if (openings_.empty() || path_.empty()) return;
   openings_.resize(1);
-  if (::flock(openings_.front().get(), LOCK_EX | LOCK_NB) == 0) ::unlink(path_.c_str());
+  if (::flock(openings_.front().of_user.get(), LOCK_EX | LOCK_NB) == 0) ::unlink(path_.c_str());
 }
 
 /// All agents of one process have an opening of its /proc/PID/mem, whose offsets are addresses.
@@ -104,21 +125,25 @@ WordLocks::Outcome WordLocks::with_lock(const ipc::RankMemory& memory, std::uint
 
 WordLocks::Outcome WordLocks::with_lock_of_file(ipc::FilePlace place,
                                                 absl::FunctionRef<Outcome()> update) {
-  Descriptor file = borrow_file();
-  if (!file) return failed;
-  const Outcome outcome = with_range(file, range_for(place), update);
+  Files files = borrow_files();
+  if (!files.of_user || !files.of_host) return failed;
+  const Range range = range_for(place);
+  const Outcome outcome = with_range(
+      files.of_user, range, [&] { return with_range_of_host(files.of_host, range, update); });
   const std::lock_guard lock(mutex_);
-  openings_.push_back(std::move(file));
+  openings_.push_back(std::move(files));
   return outcome;
 }
 
-Descriptor WordLocks::borrow_file() {
+WordLocks::Files WordLocks::borrow_files() {
   const std::lock_guard lock(mutex_);
-  if (!openings_.empty()) {
-    Descriptor file = std::move(openings_.back());
-    openings_.pop_back();
-    return file;
-  }
+  if (openings_.empty()) return {open_file_of_user(), Descriptor(::eventfd(0, EFD_CLOEXEC))};
+  Files files = std::move(openings_.back());
+  openings_.pop_back();
+  return files;
+}
+
+Descriptor WordLocks::open_file_of_user() {
   std::string path = path_.empty() ? choose_path() : path_;
   Descriptor file = open_for_locks(path);
   // A device takes locks too. It comes second, since any user could keep them all taken.

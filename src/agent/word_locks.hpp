@@ -37,13 +37,21 @@ class WordLocks {
                                       absl::FunctionRef<Outcome()> update);
 
  private:
+  /// A shared word is locked in both.
+  struct Files {
+    Descriptor of_user;  ///< In /dev/shm, where no other user can interfere.
+    /// An event counter. Linux gives them all one inode, whatever their user or container.
+    Descriptor of_host;
+  };
+
   Outcome with_lock_of_file(ipc::FilePlace place, absl::FunctionRef<Outcome()> update);
-  Descriptor borrow_file();
+  Files borrow_files();
+  Descriptor open_file_of_user();
 
   std::mutex mutex_;
   std::string path_;  ///< Of the file for shared words, once that has been needed.
   /// A lock belongs to one opening of its file, so each thread needs its own.
-  std::vector<Descriptor> openings_;
+  std::vector<Files> openings_;
 };
 
 }  // namespace orrery::agent
