@@ -74,7 +74,7 @@ bool RankMemory::read(std::uint64_t address, ByteSpan into) const {
   if (goes_across()) {
     if (has_died()) return false;
     if (copy_across(&RankMemory::read_by_id, address, into)) return !has_died();
-    if (goes_across()) return false;
+    if (goes_across() && !is_write_only({address, into.size()})) return false;
   }
   if (const std::byte* source = shared({address, into.size()})) {
     copy_bytes(into.data(), {source, into.size()});
@@ -114,7 +114,7 @@ bool RankMemory::copy_through_file(wire::Extent memory, Use use, Call call) cons
   std::size_t done = 0;
   for (int tries = 0; done < memory.length;) {
     const wire::Extent rest = memory.part(done, memory.length - done);
-    if (!has_right(rest, use)) return false;
+    if (!has_right(rest, use) && !(use == Use::read && is_write_only(rest))) return false;
     if (const ssize_t count = call(done); count > 0) {
       done += static_cast<std::size_t>(count);
       tries = 0;
@@ -123,6 +123,12 @@ bool RankMemory::copy_through_file(wire::Extent memory, Use use, Call call) cons
     }
   }
   return true;
+}
+
+/// The rank itself can read such memory, as the processor has no right to write alone. The file
+/// can too, but a call by id can't.
+bool RankMemory::is_write_only(wire::Extent memory) const {
+  return !has_right(memory, Use::read) && has_right(memory, Use::write);
 }
 
 bool RankMemory::has_guard() const {

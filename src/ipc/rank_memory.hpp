@@ -143,6 +143,7 @@ class RankMemory {
   bool copy_across(Call call, std::uint64_t address, ByteView local) const;
   template <typename Call>
   bool copy_through_file(wire::Extent memory, Use use, Call call) const;
+  [[nodiscard]] bool is_write_only(wire::Extent memory) const;
   [[nodiscard]] bool has_guard() const;
   ssize_t read_by_id(Pieces here, Pieces there) const;
   ssize_t write_by_id(Pieces here, Pieces there) const;

@@ -4,8 +4,8 @@
 
 **Found by.** The independent test of assumptions about the host, by a model.
 
-**Likely cause.** is_mapped (src/rank/memory/page_check.cpp) gets no answer from PROCMAP_QUERY or mremap there, and believes the "no" of MemoryMap::look_up. That rereads a /proc/self/maps which was opened at the join, and qemu's is a copy from the time of opening.
+**Cause.** is_mapped (src/rank/memory/page_check.cpp) gets no answer from PROCMAP_QUERY or mremap there, and believes the "no" of MemoryMap::look_up. That rereads a /proc/self/maps which was opened at the join, and qemu's is a copy from the time of opening.
 
-**Fix.** None has been tried. The finder's idea: Confirm a "no" from the text by a guarded touch of the page that it lacks. It costs only a call that is about to fail.
+**Fix.** A "no" from the text is checked against a new opening of it, which only a call that is about to fail pays for. Touching the pages instead would bring in all of a long buffer.
 
-**Test.** The case of this name, which is marked as open.
+**Test.** The case of this name.

@@ -4,8 +4,8 @@
 
 **Found by.** The independent test of assumptions about the host, by a model.
 
-**Likely cause.** By reading: the post asks only for the right to write. If the courier has placed bytes but is late with their sum, CourierLine::place_leftover (src/ipc/courier_line.cpp) reads them back with process_vm_readv, which needs PROT_READ.
+**Cause.** As the finder read it, the post asks only for the right to write. If the courier has placed bytes but is late with their sum, CourierLine::place_leftover (src/ipc/courier_line.cpp) reads them back with process_vm_readv, which needs PROT_READ.
 
-**Fix.** None has been tried. The finder's idea: Have the slice sent again if it can't be read back. Or refuse such a buffer at its post, which this case accepts too.
+**Fix.** The processor has no right to write alone, so the rank can read such memory. Now the agent can too: `RankMemory::read` goes through `/proc/PID/mem` where a call by id has failed on memory that is only writable. That covers strided buffers and atomics as well. Only a read that has failed pays for it.
 
-**Test.** The case of this name, which is marked as open.
+**Test.** The case of this name.

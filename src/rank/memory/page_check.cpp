@@ -40,7 +40,11 @@ bool is_mapped(const ipc::MemoryMap& map, ByteView bytes, Use use) {
   // The next way locks the address space, which the agent's copies need too.
   if (bytes.size() <= 256 * kibibyte) return guarded_touch(bytes, use);
   if (const auto answer = touch_each_mapping(bytes, use)) return *answer;
-  if (const auto answer = map.look_up(extent_of(bytes), use)) return *answer;
+  if (const auto answer = map.look_up(extent_of(bytes), use)) {
+    // An emulator's list is a copy from the time of its opening.
+    return *answer ||
+           ipc::MemoryMap::of_this_process().look_up(extent_of(bytes), use).value_or(false);
+  }
   return guarded_touch(bytes.last(1), use);
 }
 
