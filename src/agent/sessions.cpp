@@ -1,7 +1,12 @@
 #include "agent/sessions.hpp"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
+
+#include <fstream>
 
 #include "ipc/local_socket.hpp"
 
@@ -13,6 +18,10 @@ namespace {
 constexpr std::size_t files_per_rank = 5;
 constexpr std::size_t files_per_machine = 3;
 constexpr std::size_t own_files = 64;
+/// Couriers leave room for this many more endpoints of each rank, as for windows and teams.
+constexpr std::size_t further_endpoints = 2;
+/// What a rank and its share of the agent need, with room for the same.
+constexpr std::size_t threads_per_rank = 16;
 
 Descriptor take_file(std::vector<Descriptor>& files, wire::AttachDescriptor which) {
   const auto index = static_cast<std::size_t>(which);
@@ -21,6 +30,27 @@ Descriptor take_file(std::vector<Descriptor>& files, wire::AttachDescriptor whic
 
 bool has_descriptor_left() {
   return static_cast<bool>(os::make_doorbell());
+}
+
+/// By `ulimit -u`, or by the container.
+std::size_t thread_limit() {
+  rlimit of_user{RLIM_INFINITY, RLIM_INFINITY};
+  ::getrlimit(RLIMIT_NPROC, &of_user);
+  std::size_t of_container = 0;
+  if (!(std::ifstream("/sys/fs/cgroup/pids.max") >> of_container)) of_container = SIZE_MAX;
+  return std::min<std::size_t>(of_user.rlim_cur, of_container);
+}
+
+/// The limit counts the threads of other machines and jobs of the host too, so most are left alone.
+std::size_t threads_for_couriers(std::size_t ranks) {
+  const std::size_t limit = thread_limit();
+  return (limit - std::min(limit, threads_per_rank * ranks)) / 4;
+}
+
+/// The kernel charges a short packet with over 512 bytes, so this errs upwards.
+std::size_t unread_packets(const Descriptor& socket) {
+  int bytes = 0;
+  return ::ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 ? static_cast<std::size_t>(bytes) / 512 : 0;
 }
 
 bool has_address_space_limit() {
@@ -41,14 +71,19 @@ Session::Session(Descriptor local_socket, Descriptor process_handle, Mapping cha
 
 /// The sender comes first, so that one which never reads its socket can't fill the receiver's.
 bool Session::share_ring_to(const Session& receiver, const wire::PairNotice& notice) const {
-  if (!receiver.channel_file || !pool_file) return false;
+  if (!receiver.channel_file || !pool_file || !receiver.takes_hand_over()) return false;
   const auto ring = create_shared_memory("orrery-pair", wire::PairRing::bytes_for(notice.capacity));
   return ring && hand_over(notice.number, std::array{ring->get(), receiver.channel_file.get()}) &&
          receiver.hand_over(notice.number, std::array{ring->get(), pool_file.get()});
 }
 
 bool Session::hand_over(std::uint64_t serial, std::span<const int> files) const {
-  return ipc::send_packet(socket, bytes_of(wire::PairPacket{serial}), files).has_value();
+  return takes_hand_over() &&
+         ipc::send_packet(socket, bytes_of(wire::PairPacket{serial}), files).has_value();
+}
+
+bool Session::takes_hand_over() const {
+  return unread_packets(socket) <= unread_limit;
 }
 
 Sessions::Sessions(const Settings& settings, const wire::AgentPlan& plan,
@@ -217,9 +252,13 @@ std::size_t Sessions::couriers_per_rank() const {
   // They only save a copy, so they leave ranks and connections what those need, and at least half.
   const std::size_t ranks = expected_ranks();
   const std::size_t limit = open_file_limit();
-  const std::size_t others = needed_files() + (affords_pair_rings() ? 2 * ranks : 0);
+  const std::size_t launched = engine_.directory().ranks_on(plan_.machine);
+  const std::size_t to_come = std::max(ranks, (1 + further_endpoints) * launched) - ranks;
+  const std::size_t others =
+      needed_files() + files_per_rank * to_come + (affords_pair_rings() ? 2 * ranks : 0);
   const std::size_t allowed =
-      std::min(limit / 2, limit - std::min(limit, others)) / ipc::CourierLine::descriptors;
+      std::min(std::min(limit / 2, limit - std::min(limit, others)) / ipc::CourierLine::descriptors,
+               threads_for_couriers(ranks));
   std::size_t left = allowed;
   for (const core::SessionId id : active_)
     left -= std::min(left, by_id_[id.value]->couriers.size());
@@ -278,6 +317,9 @@ void Sessions::admit(Newcomer& newcomer) {
   const pid_t process = session->memory.process();
   session->endpoint = attached->endpoint;
   active_.push_back(id);
+  // Once a user has more descriptors in flight than a process may open, that process can send
+  // none, and so can't attach. A hand-over has two, and all ranks together get a quarter.
+  session->unread_limit = open_file_limit() / 8 / expected_ranks();
   poller_.watch(session->socket, EPOLLIN, {os::Source::session, id.value});
   poller_.watch(session->process, EPOLLIN, {os::Source::session, id.value});
   poller_.watch(session->doorbell, EPOLLIN | EPOLLET, {os::Source::doorbell});

@@ -29,8 +29,10 @@ struct Session {
   [[nodiscard]] bool share_ring_to(const Session& receiver, const wire::PairNotice& notice) const;
   /// Sends them ahead of the notice that has this serial.
   [[nodiscard]] bool hand_over(std::uint64_t serial, std::span<const int> files) const;
+  [[nodiscard]] bool takes_hand_over() const;
 
   Descriptor socket;
+  std::size_t unread_limit = 0;  ///< With more hand-overs than this in its socket, it gets none.
   Descriptor process;
   Descriptor doorbell = os::make_doorbell();
   /// Kept for the senders of its pair rings, unless descriptors are short.

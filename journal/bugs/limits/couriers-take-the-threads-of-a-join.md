@@ -4,8 +4,12 @@
 
 **Found by.** The independent test of stress and long jobs, by a model.
 
-**Likely cause.** src/rank/session/attachment.cpp starts eight couriers for each endpoint before `Session::open` starts the two threads that it can't do without. `Sessions::couriers_per_rank` in src/agent/sessions.cpp deals out all spare descriptors as if each rank had one endpoint, but a first window opens a second.
+**Cause.** src/rank/session/attachment.cpp starts eight couriers for each endpoint before `Session::open` starts the two threads that it can't do without. `Sessions::couriers_per_rank` in src/agent/sessions.cpp deals out all spare descriptors as if each rank had one endpoint, but a first window opens a second.
 
-**Fix.** None has been tried. The finder's idea: Start a courier when the agent first wants it, as the pager is. Have the agent take idle couriers' pipes back for an applicant that finds no descriptor.
+**Fix.** The agent gives couriers only a quarter of the threads that `ulimit -u` and the container's `pids.max` leave beyond 16 for each rank. Of its descriptors, it first sets aside those of two more endpoints for each rank.
 
-**Test.** The case of this name, which is marked as open.
+Starting a courier at its first use was not chosen: it would only take the application's threads later, and the first blocks would wait for the watchdog.
+
+**Cost.** Under such limits, blocks take an extra copy sooner.
+
+**Test.** The case of this name.

@@ -4,8 +4,10 @@
 
 **Found by.** The independent test of stress and long jobs, by a model.
 
-**Likely cause.** `Session::share_ring_to` in src/agent/sessions.cpp sends two descriptors for each ring to a receiver that doesn't read its socket. Once a user has more in flight than a sender's RLIMIT_NOFILE, sendmsg gives ETOOMANYREFS. The agent goes on until it meets that itself. Root is exempt.
+**Cause.** `Session::share_ring_to` in src/agent/sessions.cpp sends two descriptors for each ring to a receiver that doesn't read its socket. Once a user has more in flight than a sender's RLIMIT_NOFILE, sendmsg gives ETOOMANYREFS. The agent goes on until it meets that itself. Root is exempt.
 
-**Fix.** None has been tried. The finder's idea: Grant no ring or direct connection to an endpoint that has a hand-over unread, or keep the machine's unread ones under a few hundred.
+**Fix.** `Session::hand_over`, which rings and direct connections both pass, asks the kernel how much is unread in the endpoint's socket. Each endpoint has an equal share of a quarter of the limit. Past that, the pair goes through the agent, and asks again later.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** One system call for each hand-over. Under a low limit, many senders to one rank get their rings a little later.
+
+**Test.** The case of this name.
