@@ -14,9 +14,9 @@ if(ompi_VERSION VERSION_LESS 5)
 else()
   pkg_check_modules(mpi_pmix REQUIRED IMPORTED_TARGET pmix)
   target_link_libraries(open_mpi_stand_ins INTERFACE PkgConfig::mpi_pmix)
-  # MPI_Finalize returns through this library after it has closed the components.
-  target_link_options(orrery-mpi PRIVATE LINKER:-z,nodelete)
 endif()
+# Some of MPI's calls pass through this library even after MPI_Finalize has closed the components.
+target_link_options(orrery-mpi PRIVATE LINKER:-z,nodelete)
 target_link_libraries(orrery-mpi PRIVATE orrery_base open_mpi_build absl::inlined_vector)
 # A package's headers keep their old dates, so only this recompiles everything after an upgrade.
 target_compile_definitions(orrery-mpi PRIVATE ORRERY_OPEN_MPI_BUILD=${open_mpi_digest})

@@ -7,12 +7,12 @@
 
 #include <cstdint>
 #include <cstring>
-#include <span>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "base/lasting.hpp"
+#include "mpi/linkage.hpp"
 #include "mpi/machine_code.hpp"
 #include "mpi/open_mpi.hpp"
 
@@ -28,22 +28,10 @@ struct Rewrite {
 Lasting<std::vector<Rewrite>> rewrites;
 Lasting<std::vector<CodeChange>> diverted_calls;
 
-/// The dynamic linker has already relocated the values that are addresses.
-ElfW(Addr) dynamic_value(const link_map& library, ElfW(Sxword) tag) {
-  const ElfW(Dyn)* item = library.l_ld;
-  while (item->d_tag != DT_NULL && item->d_tag != tag) ++item;
-  return item->d_tag == tag ? item->d_un.d_ptr : 0;
-}
-
 void** find_entry(const link_map& library, std::string_view name) {
-  const auto* symbols = reinterpret_cast<const ElfW(Sym)*>(dynamic_value(library, DT_SYMTAB));
-  const auto* names = reinterpret_cast<const char*>(dynamic_value(library, DT_STRTAB));
-  const std::span calls(reinterpret_cast<const ElfW(Rela)*>(dynamic_value(library, DT_JMPREL)),
-                        dynamic_value(library, DT_PLTRELSZ) / sizeof(ElfW(Rela)));
-  for (const ElfW(Rela) & call : calls) {
-    if (name == names + symbols[ELF64_R_SYM(call.r_info)].st_name) {
-      return reinterpret_cast<void**>(library.l_addr + call.r_offset);
-    }
+  const Linkage linkage(library.l_addr, library.l_ld);
+  for (const Linkage::Relocation& call : linkage.calls()) {
+    if (linkage.name_of(call) == name) return linkage.place_of(call);
   }
   return nullptr;
 }
@@ -85,11 +73,8 @@ bool divert_direct_calls(const link_map& library, const void* function, const vo
 }  // namespace
 
 void* interpose(const void* caller, const char* name, void* wrapper) {
-  Dl_info unused{};
-  link_map* library = nullptr;
-  if (::dladdr1(caller, &unused, reinterpret_cast<void**>(&library), RTLD_DL_LINKMAP) == 0) {
-    return nullptr;
-  }
+  const link_map* library = library_around(caller);
+  if (library == nullptr) return nullptr;
   void* handle = ::dlopen(library->l_name, RTLD_LAZY | RTLD_NOLOAD);
   if (handle == nullptr) return nullptr;
   // The entry may still lead to the lazy binder, which would overwrite the wrapper if it ran.
@@ -109,7 +94,7 @@ const void* within_libmpi() {
 void end_interpositions() {
   for (const CodeChange& change : std::exchange(*diverted_calls, {})) change.undo();
   for (const Rewrite& rewrite : std::exchange(*rewrites, {})) {
-    if (rewrite.entry != nullptr) *rewrite.entry = rewrite.original;
+    if (rewrite.entry != nullptr && make_writable(rewrite.entry)) *rewrite.entry = rewrite.original;
     ::dlclose(rewrite.library);
   }
 }

@@ -6,6 +6,8 @@
 
 **Cause.** Open MPI's refusal shows only at the error handler, which is not told the communicator.
 
-**Fix.** None yet. [Other refused makings](../mpi/mpi-refused-making-shifts-the-later-collectives.md) are counted.
+**Fix.** `MPI_File_open` is [wrapped](../mpi/mpi-count-of-0-at-one-member-shifts-later-collectives.md). If it fails before it has begun a collective on its communicator, it counts as skipped there, like [other refused makings](../mpi/mpi-refused-making-shifts-the-later-collectives.md).
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** None.
+
+**Test.** The case of this name.

@@ -4,8 +4,10 @@
 
 **Found by.** The author of a related fix, a model.
 
-**Cause.** Inferred: Open MPI refuses the call before it asks any component, and a refusal at a file's error handler is not counted as a skipped collective.
+**Cause.** Open MPI refuses the call before it asks any component, and a refusal at a file's error handler is not counted as a skipped collective.
 
-**Fix.** None yet. [Refused collectives of a communicator](../mpi/mpi-wrong-send-count-hangs-or-spoils-a-collective.md) are counted.
+**Fix.** Each call on a file in which the members exchange anything is [wrapped](../mpi/mpi-count-of-0-at-one-member-shifts-later-collectives.md). If it fails before it has begun a collective on the file's own communicator, it counts as skipped there.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** After such a refusal at only some members, the file's collective calls fail for good.
+
+**Test.** The case of this name.

@@ -4,8 +4,10 @@
 
 **Found by.** The author of a related fix, a model.
 
-**Cause.** Inferred: the member returns before it joins the agreement on the new communicator's number, and tells nobody.
+**Cause.** The member returns before it joins the agreement on the new communicator's number, and tells nobody.
 
-**Fix.** None yet. [A refused making](mpi-refused-making-shifts-the-later-collectives.md) is reported to the others.
+**Fix.** The call had been counted as entered, and then as skipped too, so the others took the skip for that of a later call. It is now entered only once the attributes are copied, and so counts as [a refused making](mpi-refused-making-shifts-the-later-collectives.md).
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** None.
+
+**Test.** The case of this name.

@@ -6,6 +6,8 @@
 
 **Cause.** Open MPI's two calls return the caller's rank and ask no component, and on these transports no call is redirected.
 
-**Fix.** None yet. [The fix over Orrery](mpi-cart-map-places-ranks-outside-the-grid.md) redirects both.
+**Fix.** Both calls are [wrapped](mpi-count-of-0-at-one-member-shifts-later-collectives.md) on either transport, in place of [their redirection](mpi-cart-map-places-ranks-outside-the-grid.md). That needs no leave to change code.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** None.
+
+**Test.** The case of this name.

@@ -6,6 +6,8 @@
 
 **Cause.** Open MPI returns unseen from the earlier call at a member with nothing to do, so the members' counts of calls differ until the next barrier or allreduce. That can't be told from a member that has gone ahead.
 
-**Fix.** None yet. It is what [restarting the count](mpi-call-refused-at-all-members-breaks-after-an-empty-part.md) has left.
+**Fix.** [The wrappers](mpi-count-of-0-at-one-member-shifts-later-collectives.md) see the calls from which Open MPI returns early, and count them.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** None.
+
+**Test.** The case of this name.

@@ -55,6 +55,13 @@ MPI_Comm CollectiveRequest::comm_of(MPI_Request handle) {
   return handle->req_free == release ? of(handle).schedule_.comm() : handle->req_mpi_object.comm;
 }
 
+void CollectiveRequest::discard(MPI_Request handle) {
+  if (!has_ended(handle) && handle->req_free == release && !of(handle).is_half_gone_.test_and_set())
+    return;
+  await_end(handle);
+  ompi_request_free(&handle);
+}
+
 void CollectiveRequest::start() {
   // Another thread may have taken the steps of the last start.
   static_cast<void>(__atomic_exchange_n(&super.req_complete, REQUEST_PENDING, __ATOMIC_ACQUIRE));
@@ -89,7 +96,8 @@ int CollectiveRequest::release(MPI_Request* handle) {
 }
 
 bool CollectiveRequest::advance() {
-  if (held_call_) {
+  const bool was_held = held_call_.has_value();
+  if (was_held) {
     if (!pml::Messenger::instance->may_release(schedule_.comm(), *held_call_)) return false;
     held_call_.reset();
     schedule_.advance();
@@ -101,7 +109,9 @@ bool CollectiveRequest::advance() {
     outcome = judge_ ? judge_(schedule_.error()) : schedule_.error();
     if (!outcome) schedule_.rewind();
   }
+  const bool is_discarded = was_held && is_half_gone_.test_and_set();
   complete(*outcome);
+  if (is_discarded) delete this;
   return true;
 }
 

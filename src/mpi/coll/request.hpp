@@ -33,6 +33,9 @@ class CollectiveRequest : ompi_coll_base_nbc_request_t {
   /// The communicator of any collective's request, whether it is Orrery's or Open MPI's.
   static MPI_Comm comm_of(MPI_Request handle);
 
+  /// Frees the request of a call that has nothing to do. If it is held back, that happens later.
+  static void discard(MPI_Request handle);
+
   /// Leaves the progress loop, before the component is unloaded.
   static void stop_progress();
 
@@ -62,6 +65,8 @@ class CollectiveRequest : ompi_coll_base_nbc_request_t {
   Judge judge_;
   /// Its number, while it is held back behind a call that this member has skipped.
   std::optional<std::uint64_t> held_call_;
+  /// Set by the end of a request that was held back, and by `discard`. The second of them frees it.
+  std::atomic_flag is_half_gone_;
   Reminder reminder_{*this};
 };
 

@@ -10,8 +10,9 @@
 #include <tuple>
 
 #include "mpi/coll/entries.hpp"
+#include "mpi/coll/roll_call.hpp"
 #include "mpi/op/operators.h"
-#include "mpi/pml/communicator.hpp"
+#include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::coll {
 namespace {
@@ -41,34 +42,54 @@ constexpr auto has_predefined_operator = [](auto... arguments) {
   return orrery_is_predefined_operator(find<MPI_Op>(arguments...));
 };
 
+// A fork is a blocking call whose route depends on its length. These return that route.
+
+using pml::Route;
+
+Route route_for(const Block& block, bool is_native) {
+  return block.is_empty() ? Route::empty : is_native ? Route::native : Route::messages;
+}
+
 template <std::size_t shortest>
-constexpr auto is_long_reduction =
+constexpr auto if_long_reduction =
     [](const void* in, void*, int count, MPI_Datatype type, auto... rest) {
-      return has_predefined_operator(rest...) && Block(in, count, type).bytes() >= shortest;
+      const Block terms(in, count, type);
+      return route_for(terms, has_predefined_operator(rest...) && terms.bytes() >= shortest);
     };
 
-constexpr auto is_long_broadcast = [](void* data, int count, MPI_Datatype type, auto...) {
-  return Block(data, count, type).bytes() >= long_broadcast;
+constexpr auto if_long_broadcast = [](void* buffer, int count, MPI_Datatype type, auto...) {
+  const Block data(buffer, count, type);
+  return route_for(data, data.bytes() >= long_broadcast);
 };
 
-constexpr auto is_long_scatter = [](const void* all, int count, MPI_Datatype type, void* part,
+constexpr auto if_long_scatter = [](const void* all, int count, MPI_Datatype type, void* part,
                                     int part_count, MPI_Datatype part_type, auto...) {
   const Block own =
       part == MPI_IN_PLACE ? Block(all, count, type) : Block(part, part_count, part_type);
-  return own.bytes() >= long_scatter;
+  return route_for(own, own.bytes() >= long_scatter);
 };
 
-constexpr auto suits_alltoall = [](const void*, int, MPI_Datatype, void* in, int count,
-                                   MPI_Datatype type, MPI_Comm comm, auto...) {
-  return Block(in, count, type).bytes() < long_alltoall ||
-         !ompi_group_have_remote_peers(comm->c_local_group);
+constexpr auto for_no_gather = [](const void* part, int part_count, MPI_Datatype part_type,
+                                  void* all, int count, MPI_Datatype type, auto...) {
+  return route_for(
+      part == MPI_IN_PLACE ? Block(all, count, type) : Block(part, part_count, part_type), false);
 };
 
-constexpr auto suits_allreduce = [](const void* in, void*, int count, MPI_Datatype type, MPI_Op op,
-                                    MPI_Comm comm, auto...) {
-  return has_predefined_operator(op) ||
-         (count >= ompi_comm_size(comm) && Block(in, count, type).bytes() >= long_allreduce);
+constexpr auto if_alltoall_suits = [](const void*, int, MPI_Datatype, void* in, int count,
+                                      MPI_Datatype type, MPI_Comm comm, auto...) {
+  const Block block(in, count, type);
+  return route_for(
+      block, block.bytes() < long_alltoall || !ompi_group_have_remote_peers(comm->c_local_group));
 };
+
+constexpr auto if_allreduce_suits = [](const void* in, void*, int count, MPI_Datatype type,
+                                       MPI_Op op, MPI_Comm comm, auto...) {
+  const Block terms(in, count, type);
+  return route_for(terms, has_predefined_operator(op) ||
+                              (count >= ompi_comm_size(comm) && terms.bytes() >= long_allreduce));
+};
+
+// These are the conditions for calls with a request.
 
 bool suits_request(std::size_t terms, MPI_Datatype type, auto... rest) {
   const int size = ompi_comm_size(find<MPI_Comm>(rest...));
@@ -102,27 +123,49 @@ void route(Table& table) {
   table.*entry = choose<entry, routed, condition>;
 }
 
+/// Whether a member may leave a call that is made of messages before all have entered it.
+enum class Pace { own, common };
+
+/// If it may, it might have left others in one of Orrery's collectives, which its next such call
+/// would complete. So a roll call comes first. That of an empty call comes afterwards, since Open
+/// MPI lets only some members get here.
+template <auto entry, auto routed, auto find_route, Pace pace, typename... Arguments>
+int take_fork(Arguments... arguments) {
+  auto* comm = find<MPI_Comm>(arguments...);
+  const Route route = find_route(arguments...);
+  if (route == Route::empty) return MPI_SUCCESS;
+  const pml::AtFork fork(comm, route);
+  if (route == Route::messages) return (Module::of(comm).of_messages.*entry)(arguments...);
+  const bool is_in_doubt = pace == Pace::own && fork.former_route == Route::messages;
+  const int error = is_in_doubt ? call_roll(comm) : MPI_SUCCESS;
+  return error != MPI_SUCCESS ? error : routed(arguments...);
+}
+
 // The table's fields for the three forms of a collective differ only in their affixes.
 #define ORRERY_ROUTE_BLOCKING(name, algorithm, condition) \
   route<&Table::coll_##name, Entries<(algorithm)>::blocking, (condition)>(table)
+#define ORRERY_FORK(name, algorithm, find_route, pace) \
+  table.coll_##name =                                  \
+      take_fork<&Table::coll_##name, Entries<(algorithm)>::blocking, (find_route), (pace)>
 #define ORRERY_ROUTE_REQUESTS(name, algorithm, condition)                             \
   route<&Table::coll_i##name, Entries<(algorithm)>::nonblocking, (condition)>(table); \
   route<&Table::coll_##name##_init, Entries<(algorithm)>::persistent, (condition)>(table)
 
 void route_blocking_calls(Table& table) {
   ORRERY_ROUTE_BLOCKING(barrier, native::barrier, always);
-  ORRERY_ROUTE_BLOCKING(bcast, native::broadcast, is_long_broadcast);
-  ORRERY_ROUTE_BLOCKING(scatter, NativePlain::scatter, is_long_scatter);
   ORRERY_ROUTE_BLOCKING(allgather, NativePlain::allgather, always);
   ORRERY_ROUTE_BLOCKING(allgatherv, NativeVarying::allgather, always);
-  ORRERY_ROUTE_BLOCKING(alltoall, NativePlain::alltoall, suits_alltoall);
-  ORRERY_ROUTE_BLOCKING(reduce, native::reduce, is_long_reduction<long_reduction>);
-  ORRERY_ROUTE_BLOCKING(allreduce, native::allreduce, suits_allreduce);
   ORRERY_ROUTE_BLOCKING(reduce_scatter, native::reduce_scatter, has_predefined_operator);
   ORRERY_ROUTE_BLOCKING(reduce_scatter_block, native::reduce_scatter_block,
                         has_predefined_operator);
-  ORRERY_ROUTE_BLOCKING(scan, native::scan, is_long_reduction<long_scan>);
-  ORRERY_ROUTE_BLOCKING(exscan, native::exscan, is_long_reduction<long_scan>);
+  ORRERY_FORK(bcast, native::broadcast, if_long_broadcast, Pace::own);
+  ORRERY_FORK(gather, NativePlain::gather, for_no_gather, Pace::own);
+  ORRERY_FORK(scatter, NativePlain::scatter, if_long_scatter, Pace::own);
+  ORRERY_FORK(reduce, native::reduce, if_long_reduction<long_reduction>, Pace::own);
+  ORRERY_FORK(scan, native::scan, if_long_reduction<long_scan>, Pace::own);
+  ORRERY_FORK(exscan, native::exscan, if_long_reduction<long_scan>, Pace::own);
+  ORRERY_FORK(alltoall, NativePlain::alltoall, if_alltoall_suits, Pace::common);
+  ORRERY_FORK(allreduce, native::allreduce, if_allreduce_suits, Pace::common);
 }
 
 void route_requests(Table& table) {

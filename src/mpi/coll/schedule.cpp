@@ -15,6 +15,8 @@ namespace {
 
 /// Open MPI sets these tags aside for a vendor's library of collectives, whose place this takes.
 constexpr int shared_tag = MCA_COLL_BASE_TAG_HCOLL_BASE;
+/// It must be one of those that get a stamp.
+constexpr int blocking_tag = MCA_COLL_BASE_TAG_ALLTOALLW;
 constexpr std::uint32_t reserved_tag_count = 1U << 28;
 
 constexpr std::size_t usual_steps = 16;
@@ -62,12 +64,12 @@ Schedule::~Schedule() {
 
 /// The members may start their persistent collectives in different orders.
 Channel Schedule::ordered_channel() {
-  return mode_ == Mode::persistent ? reserve_channel(comm_) : Channel{comm_, shared_tag};
+  return mode_ == Mode::nonblocking ? Channel{comm_, shared_tag} : reserve_channel(comm_);
 }
 
 /// A blocking collective ends before the next begins, so all its messages are in order.
 Channel Schedule::reserve_channel(MPI_Comm comm, int root) {
-  if (mode_ == Mode::blocking) return {comm, shared_tag};
+  if (mode_ == Mode::blocking) return {comm, blocking_tag};
   if (comm != comm_) retain(comm);
   const auto number = static_cast<int>(Module::of(comm).reserved_tags[root]++ % reserved_tag_count);
   return {comm, shared_tag - 2 * number - (root == MPI_UNDEFINED ? 1 : 2)};

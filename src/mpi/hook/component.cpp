@@ -2,6 +2,7 @@
 // Open MPI's functions that give wrong answers, and for which there is no kind of component.
 #include <cstdio>
 
+#include "mpi/coll/unseen_calls.hpp"
 #include "mpi/hook/addresses.hpp"
 #include "mpi/hook/communicators.hpp"
 #include "mpi/hook/datatypes.hpp"
@@ -10,7 +11,9 @@
 #include "mpi/hook/parameters.hpp"
 #include "mpi/hook/waiting.hpp"
 #include "mpi/interposition.hpp"
+#include "mpi/io/refusals.hpp"
 #include "mpi/open_mpi.hpp"
+#include "mpi/pml/topologies.hpp"
 #include "mpi/version.hpp"
 
 // This needs the configuration that the headers above have brought in.
@@ -27,7 +30,11 @@ void prepare_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*p
 void mend_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*provided*/) {
   mend_external32();
   mend_waiting();
-  if (mend_datatypes() && mend_communicators() && mend_ob1()) return;
+  const bool sees_all_calls =
+      pml::Messenger::instance == nullptr || (coll::watch_unseen_calls() && io::watch_refusals());
+  if (sees_all_calls && mend_datatypes() && mend_communicators() && mend_ob1() &&
+      pml::mend_mappings())
+    return;
   std::fputs(
       "orrery: MPI_Init fails, because this Open MPI was linked so that Orrery can't wrap the "
       "functions that give wrong answers. Build it without -Bsymbolic.\n",

@@ -146,9 +146,6 @@ void add_remote_side(MPI_Comm parent, MPI_Comm made, MPI_Comm local) {
 
 int begin_duplication(MPI_Comm parent, MPI_Comm* result, MPI_Request* request) {
   *result = MPI_COMM_NULL;
-  // If the parent is broken, the request says so.
-  if (pml::Messenger::instance != nullptr)
-    pml::Messenger::instance->enter_collective(parent, false);
   MPI_Comm copy = nullptr;
   if (const int error = copy_local_side(parent, &copy); error != OMPI_SUCCESS) return error;
   std::vector<MPI_Comm> made{copy};
@@ -161,6 +158,9 @@ int begin_duplication(MPI_Comm parent, MPI_Comm* result, MPI_Request* request) {
     add_remote_side(parent, copy, local);
     made = {local, copy};
   }
+  // A call that fails before this counts as skipped. If the parent is broken, the request says so.
+  if (pml::Messenger::instance != nullptr)
+    pml::Messenger::instance->enter_collective(parent, false);
   auto* rounds = new coll::CollectiveRequest(parent, coll::Mode::nonblocking);
   const auto activation = std::make_shared<Activation>(rounds->schedule(), std::move(made));
   rounds->repeat_until([activation](int error) { return activation->after_round(error); });

@@ -5,6 +5,7 @@
 
 #include "base/lasting.hpp"
 #include "mpi/io/data_access.hpp"
+#include "mpi/io/ompio.hpp"
 
 namespace orrery::mpi::io {
 namespace {
@@ -34,7 +35,9 @@ int checked(MPI_File file, Arguments... arguments) {
     const int error = unless_harmed(file->f_comm, [] { return OMPI_SUCCESS; });
     return error != OMPI_SUCCESS ? error : call();
   }
-  return unless_harmed(file->f_comm, call);
+  // Only the file's own communicator breaks for a call on it that one member is refused.
+  MPI_Comm own = is_ompio(file) ? state_of(file).f_comm : file->f_comm;
+  return unless_harmed(file->f_comm, [&] { return unless_harmed(own, call); });
 }
 
 int forget_and_close(MPI_File file) {

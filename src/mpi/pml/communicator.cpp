@@ -28,8 +28,9 @@ std::vector<Rank> members_of(MPI_Comm comm) {
 
 void discard(Claim claim, Peers& peers, const auto& in_world) {
   const Completion message = claim.message();
-  const bool awaited = (message.immediate & synchronous_bit) != 0 ||
-                       (message.immediate != 0 && message.length > longest_buffer_only);
+  const bool awaited =
+      (message.immediate & synchronous_bit) != 0 ||
+      ((message.immediate & ~stamp_mask) != 0 && message.length > longest_buffer_only);
   if (awaited && message.peer != no_rank) peers.reject(in_world(message.peer), std::move(claim));
 }
 

@@ -30,6 +30,11 @@ constexpr bool is_of_schedule(int tag) {
   return tag <= MCA_COLL_BASE_TAG_NONBLOCKING_BASE;
 }
 
+/// The blocking collectives have these.
+constexpr bool is_stamped(int tag) {
+  return tag <= MCA_COLL_BASE_TAG_ALLGATHER && tag >= MCA_COLL_BASE_TAG_SCATTERV;
+}
+
 /// Whether a message is the program's own, and has a particular rank at its other end.
 constexpr bool names_a_rank(int rank, int tag) {
   return !is_collective(tag) && rank != MPI_ANY_SOURCE;
@@ -87,6 +92,11 @@ class Communicator {
   [[nodiscard]] Mailbox mailbox() const { return {group_.context(), number_}; }
   [[nodiscard]] Tenancy tenancy() const { return tenancy_; }
   [[nodiscard]] Tag tag_for(int tag) const;
+  /// A member whose count is wrongly 0 leaves out a message or a receive. The next then has another
+  /// stamp than its partner.
+  [[nodiscard]] std::uint64_t stamp_for(int tag) const {
+    return is_stamped(tag) ? (blocking_calls + forks.taken()) << stamp_shift & stamp_mask : 0;
+  }
   /// MPI_ANY_TAG doesn't match the collectives' messages.
   [[nodiscard]] TagFilter filter_for(int tag) const;
 
@@ -130,6 +140,10 @@ class Communicator {
   std::uint64_t failures_before_making = 0;
   std::optional<std::uint64_t> failures_after_making;
 
+  /// Only the thread that makes a collective call takes one, and so it may read how many.
+  Forks forks;
+  std::atomic<bool> is_at_fork = false;  ///< Until that call returns.
+  std::uint64_t blocking_calls = 0;      ///< The program's collectives, as that thread counts them.
   SkippedCalls skipped_calls;
   /// How many nonblocking collectives have been held back for those, and how many have then begun.
   std::atomic<std::uint64_t> held_calls = 0;

@@ -15,6 +15,16 @@ constexpr std::size_t most_transfers = wire::request_limit - 4096;
 /// After so many posts without a look at the transfers that have finished, a post takes one.
 constexpr std::size_t most_unannounced = 1024;
 
+std::int64_t half_seconds_in(timespec time) {
+  return 2 * time.tv_sec + (time.tv_nsec >= std::nano::den / 2 ? 1 : 0);
+}
+
+/// The local group of an intercommunicator has its identity, but none of the program's calls.
+bool is_whole(MPI_Comm comm) {
+  return OMPI_COMM_IS_INTER(comm) ||
+         std::ssize(Communicator::of(comm)->members()) == ompi_comm_size(comm);
+}
+
 }  // namespace
 
 /// Holds the lock, and afterwards completes the transfers that have ended meanwhile.
@@ -113,7 +123,8 @@ bool Messenger::try_to_send_at_once(const Call& call) {
   step_has_ended_ |= is_of_schedule(call.tag);
   return !home.refuses(call.peer, call.tag, *peers_) &&
          home.group().send_buffered(Rank{call.peer}, home.tag_for(call.tag),
-                                    {data.first_byte(), data.bytes()});
+                                    {data.first_byte(), data.bytes()},
+                                    {.immediate = home.stamp_for(call.tag)});
 }
 
 /// Open MPI passes MPI_PROC_NULL on only from a blocking collective among a graph's neighbours.
@@ -269,13 +280,23 @@ void Messenger::settle_freed_receives() {
 }
 
 /// The argument that was refused may be the communicator.
-void Messenger::skip_collective(MPI_Comm comm, bool is_landmark) {
+void Messenger::skip_collective(MPI_Comm comm, bool is_landmark,
+                                std::optional<std::uint64_t> calls) {
   const Visit visit(*this);
   if (!communicators_.contains(comm) || Communicator::of(comm)->broken()) return;
   Communicator& home = *Communicator::of(comm);
+  if (calls && *calls != home.skipped_calls.calls()) return;
   const Skip skip = home.skipped_calls.make_own(home.identity(), is_landmark);
   peers_->tell(home.members(), skip);
   take_skip(skip, peers_->world().rank());
+}
+
+Route Messenger::take_fork(MPI_Comm comm, Route route) {
+  const Visit visit(*this);
+  Communicator& home = *Communicator::of(comm);
+  const Route former = home.forks.take(route);
+  compare_forks(home);
+  return former;
 }
 
 void Messenger::revoke_collectives(MPI_Comm comm, int error) {
@@ -438,6 +459,7 @@ void Messenger::take_recent_news() {
   const timespec before = std::exchange(news_taken_at_, now);
   if (now.tv_nsec != before.tv_nsec || now.tv_sec != before.tv_sec || windows_have_losses())
     take_news();
+  if (half_seconds_in(now) != half_seconds_in(before)) tell_of_stalled_forks();
 }
 
 bool Messenger::windows_have_losses() const {
@@ -453,6 +475,12 @@ void Messenger::take_news() {
   for (const Rejection& rejection : news.rejections) serve(rejection);
   for (const Revocation& revocation : news.revocations) revoke(revocation);
   for (const auto& [member, skip] : news.skips) take_skip(skip, member);
+  for (const Fork& fork : news.forks) {
+    Communicator* home = find_by_identity(fork.communicator);
+    if (home == nullptr) continue;
+    home->forks.hear(fork);
+    compare_forks(*home);
+  }
   if (!news.losses) return;
   loss_message_.add(peers_->blamed_ranks());
   for (const auto& [comm, communicator] : communicators_) communicator->review(*peers_);
@@ -492,15 +520,47 @@ void Messenger::serve(const Rejection& rejection) {
   peers_->confirm(rejection);
 }
 
-/// The local group of an intercommunicator has its identity, but none of the program's calls.
-void Messenger::take_skip(const Skip& skip, Rank member) {
+Communicator* Messenger::find_by_identity(std::uint64_t identity) {
   for (const auto& [comm, home] : communicators_) {
-    const bool is_whole =
-        OMPI_COMM_IS_INTER(comm) || std::ssize(home->members()) == ompi_comm_size(comm);
-    if (home->identity() != skip.communicator || !is_whole) continue;
-    home->skipped_calls.note(skip, member, home->members().size());
-    look_for_deserter(*home);
+    if (home->identity() == identity && is_whole(comm)) return home.get();
   }
+  return nullptr;
+}
+
+void Messenger::take_skip(const Skip& skip, Rank member) {
+  Communicator* home = find_by_identity(skip.communicator);
+  if (home == nullptr) return;
+  home->skipped_calls.note(skip, member, home->members().size());
+  look_for_deserter(*home);
+}
+
+/// A member tells those whose messages it waits for. In one of Orrery's collectives it tells the
+/// next member, since somewhere round the ring that is one which has gone another way.
+void Messenger::tell_of_stalled_forks() {
+  std::set<const Communicator*> stalled;
+  for (const auto& [comm, home] : communicators_) {
+    if (home->is_at_fork && is_whole(comm) && home->forks.has_just_stalled())
+      stalled.insert(home.get());
+  }
+  if (stalled.empty()) return;
+  const auto is_awaited = [&](const Transfer& transfer) {
+    return is_collective(transfer.call().tag) && stalled.contains(&transfer.communicator());
+  };
+  std::set<std::pair<const Communicator*, Rank>> told;
+  for (const Transfer* transfer : under_way_.select(is_awaited)) {
+    const Call& call = transfer->call();
+    const Communicator& home = transfer->communicator();
+    const int next = (ompi_comm_rank(call.comm) + 1) % ompi_comm_size(call.comm);
+    const Rank other = home.in_world(call.peer >= 0 ? call.peer : next);
+    if (told.emplace(&home, other).second)
+      peers_->tell(std::span(&other, 1), home.forks.latest(home.identity()));
+  }
+}
+
+void Messenger::compare_forks(Communicator& home) {
+  if (!home.forks.find_disagreement() || home.broken()) return;
+  opal_output(0, "orrery: the members' lengths or operators differ in a collective");
+  revoke_for_own_error(home, MPI_ERR_ARG);
 }
 
 void Messenger::look_for_deserter(const Communicator& home) {

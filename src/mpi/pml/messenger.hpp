@@ -68,8 +68,11 @@ class Messenger {
   bool enter_collective(MPI_Comm comm, bool may_wait, bool is_landmark = false);
   /// Whether the collective that has been held back with that number can begin.
   bool may_release(MPI_Comm comm, std::uint64_t held_call);
-  /// In place of that, for a call that Open MPI has refused for its arguments.
-  void skip_collective(MPI_Comm comm, bool is_landmark);
+  /// In place of that, for a call that Open MPI has refused for its arguments. Given what
+  /// `SkippedCalls::calls` was before the call, it does nothing if that has been counted since.
+  void skip_collective(MPI_Comm comm, bool is_landmark, std::optional<std::uint64_t> calls = {});
+  /// For a call that has been entered. Returns the route of the fork before.
+  Route take_fork(MPI_Comm comm, Route route);
   /// For a collective that has failed at this member alone, with that error. It and all later ones
   /// then fail at every member, so that none waits for this one or takes its next call for it.
   void revoke_collectives(MPI_Comm comm, int error);
@@ -134,6 +137,10 @@ class Messenger {
   bool drop_messages_if_lost(const Communicator& home, int rank);
   void serve(const Rejection& rejection);
   void take_skip(const Skip& skip, Rank member);
+  /// Null if there is none. It is never the local group of an intercommunicator.
+  Communicator* find_by_identity(std::uint64_t identity);
+  void tell_of_stalled_forks();
+  void compare_forks(Communicator& home);
   void look_for_deserter(const Communicator& home);
   void revoke(const Revocation& revocation);
   void revoke_for_own_error(Communicator& home, int error);
@@ -165,6 +172,26 @@ class Messenger {
   std::atomic<bool> has_told_of_loss_ = false;
   std::atomic<bool> has_overruled_agent_ = false;
   std::atomic<bool> has_failed_any_ = false;
+};
+
+/// Takes a fork, and lasts as long as the call does. One of Open MPI's algorithms may take more.
+class AtFork {
+ public:
+  AtFork(MPI_Comm comm, Route route)
+      : former_route(Messenger::instance->take_fork(comm, route)),
+        flag_(Communicator::of(comm)->is_at_fork),
+        is_nested_(flag_) {
+    flag_.store(true, std::memory_order_relaxed);
+  }
+  AtFork(const AtFork&) = delete;
+  AtFork& operator=(const AtFork&) = delete;
+  ~AtFork() { flag_.store(is_nested_, std::memory_order_relaxed); }
+
+  const Route former_route;
+
+ private:
+  std::atomic<bool>& flag_;
+  const bool is_nested_;
 };
 
 }  // namespace orrery::mpi::pml

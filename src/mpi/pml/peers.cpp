@@ -18,6 +18,7 @@ constexpr std::uint64_t notice_of_revocation = 2;
 constexpr std::uint64_t notice_of_skip = 3;
 /// The sender has given the receiver up, though their agents have not.
 constexpr std::uint64_t notice_of_parting = 4;
+constexpr std::uint64_t notice_of_fork = 5;
 
 template <typename Value>
 Value read(const std::vector<std::byte>& notice) {
@@ -37,7 +38,7 @@ Peers::Peers(const Endpoint& endpoint, Group world)
     : endpoint_(endpoint),
       world_(std::move(world)),
       lost_(world_.size()),
-      incoming_(std::max(sizeof(Skip), lost_.size() * sizeof(Rank))) {
+      incoming_(std::max({sizeof(Skip), sizeof(Fork), lost_.size() * sizeof(Rank)})) {
   listen();
   relay_ = std::make_unique<Relay>(endpoint_, world_, notice_tag);
   // The agent goes on watching every rank after the wildcard has ended. No notice has come yet.
@@ -90,6 +91,10 @@ void Peers::tell(std::span<const Rank> ranks, const Skip& skip) {
   notify_others(ranks, std::span(&skip, 1), notice_of_skip);
 }
 
+void Peers::tell(std::span<const Rank> ranks, const Fork& fork) {
+  notify_others(ranks, std::span(&fork, 1), notice_of_fork);
+}
+
 Request Peers::trade(Rank to, Rank from, Tag tag, std::uint64_t value) {
   tag.value |= assembly_bit;
   notify(to, tag, {}, value);
@@ -121,6 +126,8 @@ void Peers::take_notice(News& news, std::vector<Loss>& adopted) {
     news.revocations.push_back(read<Revocation>(incoming_));
   } else if (notice->immediate == notice_of_skip) {
     news.skips.emplace_back(notice->peer, read<Skip>(incoming_));
+  } else if (notice->immediate == notice_of_fork) {
+    news.forks.push_back(read<Fork>(incoming_));
   } else if (notice->immediate == notice_of_parting) {
     adopted.push_back({notice->peer, Cause::peer_returned});
   } else if (!is_lost(notice->peer)) {

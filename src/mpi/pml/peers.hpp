@@ -11,6 +11,7 @@
 #include <set>
 #include <vector>
 
+#include "mpi/pml/forks.hpp"
 #include "mpi/pml/loss.hpp"
 #include "mpi/pml/relay.hpp"
 #include "mpi/pml/skipped_calls.hpp"
@@ -20,6 +21,9 @@ namespace orrery::mpi::pml {
 /// A message has a serial as its immediate, or 0 if it is buffer-only. That of a synchronous one
 /// has this bit.
 inline constexpr std::uint64_t synchronous_bit = std::uint64_t{1} << 62;
+/// In that of a blocking collective, these bits say which call it belongs to.
+inline constexpr int stamp_shift = 45;
+inline constexpr std::uint64_t stamp_mask = std::uint64_t{UINT16_MAX} << stamp_shift;
 
 /// Up to here a send is over once the library has a copy, as programs expect of small messages.
 inline constexpr std::size_t longest_buffer_only = 8192;
@@ -50,6 +54,7 @@ class Peers {
     std::vector<Rejection> rejections;
     std::vector<Revocation> revocations;
     std::vector<std::pair<Rank, Skip>> skips;
+    std::vector<Fork> forks;
   };
 
   /// `world` has every rank, in the context for notices.
@@ -72,9 +77,10 @@ class Peers {
   /// that the send has ended, or until the endpoint has left.
   void reject(Rank sender, Claim claim);
   void confirm(const Rejection& rejection);
-  /// These two leave out this rank, and those that are lost.
+  /// These leave out this rank, and those that are lost.
   void tell(std::span<const Rank> ranks, const Revocation& revocation);
   void tell(std::span<const Rank> ranks, const Skip& skip);
+  void tell(std::span<const Rank> ranks, const Fork& fork);
   /// For an `Assembly`. The request ends with the other's value as its immediate.
   Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
   /// Whether something that this rank had to tell another is still on its way.

@@ -4,8 +4,8 @@
 // only some do, the rest would wait for them, or take their next call for this one. So a member
 // that skips a call tells the others, and begins no further one until they have all done the same.
 //
-// A call's place is counted from the last landmark, which is a barrier or an allreduce. Open MPI
-// may return from any other call unseen, at a member that has nothing to do in it.
+// A call's place is counted from the last landmark, which is a barrier or an allreduce. So a
+// call that goes uncounted at a member with nothing to do in it does no lasting harm.
 #pragma once
 
 #include <cstdint>
@@ -23,7 +23,12 @@ struct Skip {
 
 class SkippedCalls {
  public:
-  void note_entry(bool is_landmark) { entered_ = place_before(is_landmark) + 1; }
+  void note_entry(bool is_landmark) {
+    entered_ = place_before(is_landmark) + 1;
+    ++entries_;
+  }
+  /// How many this member has entered or skipped.
+  [[nodiscard]] std::uint64_t calls() const { return entries_ + skipped_; }
   /// This member's next skip, which must be noted like any other.
   Skip make_own(std::uint64_t communicator, bool is_landmark) {
     return {communicator, ++skipped_, place_before(is_landmark)};
@@ -58,6 +63,7 @@ class SkippedCalls {
   }
 
   std::uint64_t entered_ = 0;
+  std::uint64_t entries_ = 0;
   std::uint64_t skipped_ = 0;
   std::map<std::uint64_t, Round> rounds_;  ///< By ordinal, until all members have been heard.
   Rank deserter_ = no_rank;

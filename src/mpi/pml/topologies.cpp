@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "mpi/exports.hpp"
 #include "mpi/pml/redirection.hpp"
 
 namespace orrery::mpi::pml {
@@ -171,6 +172,10 @@ int map_graph(MPI_Comm comm, int nodes, const int* ends, const int* edges, int* 
                     [&] { return mca_topo_base_graph_map(comm, nodes, ends, edges, rank); });
 }
 
+template <auto replacement>
+constexpr auto instead =
+    [](auto /*original*/, auto... arguments) { return replacement(arguments...); };
+
 }  // namespace
 
 int create_distributed(mca_topo_base_module_t* module, MPI_Comm parent, int count,
@@ -201,10 +206,13 @@ int create_distributed(mca_topo_base_module_t* module, MPI_Comm parent, int coun
                          weighted ? out.weights.data() : MPI_UNWEIGHTED, hints, reorder, result);
 }
 
+bool mend_mappings() {
+  return wrap_exports({ORRERY_WRAPPER(PMPI_Cart_map, instead<map_grid>),
+                       ORRERY_WRAPPER(PMPI_Graph_map, instead<map_graph>)});
+}
+
 bool take_over_topologies() {
   return redirect("ompi_comm_enable", reinterpret_cast<void*>(enable)) &&
-         redirect("PMPI_Cart_map", reinterpret_cast<void*>(map_grid)) &&
-         redirect("PMPI_Graph_map", reinterpret_cast<void*>(map_graph)) &&
          redirect("mca_topo_base_dist_graph_create", reinterpret_cast<void*>(create_distributed)) &&
          redirect("mca_topo_base_dist_graph_create_adjacent",
                   reinterpret_cast<void*>(create_adjacent));

@@ -18,5 +18,7 @@ int create_distributed(mca_topo_base_module_t* module, MPI_Comm parent, int coun
 
 /// Returns whether that worked.
 bool take_over_topologies();
+/// The same for MPI_Cart_map and MPI_Graph_map, over any component for messages.
+bool mend_mappings();
 
 }  // namespace orrery::mpi::pml

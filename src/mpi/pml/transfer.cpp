@@ -132,6 +132,7 @@ bool Transfer::wake_at_end(Sleeper& sleeper) {
 
 Transfer::Posted Transfer::post(std::uint64_t serial) {
   serial_ = call_.kind == Call::Kind::synchronous_send ? serial | synchronous_bit : serial;
+  serial_ |= communicator().stamp_for(call_.tag);
   if (receiving()) {
     post_receive();
   } else if (sending() && post_send()) {
@@ -182,7 +183,9 @@ bool Transfer::post_send() {
     native_ = group.send_synchronous(to, tag, data, options);
     return false;
   }
-  if (is_buffer_only(call_, data.size()) && group.send_buffered(to, tag, data)) return true;
+  if (is_buffer_only(call_, data.size()) &&
+      group.send_buffered(to, tag, data, {.immediate = serial_ & stamp_mask}))
+    return true;
   native_ = group.send(to, tag, data, options);
   return false;
 }
@@ -212,7 +215,12 @@ bool Transfer::settle() {
   req_status.MPI_ERROR = dropped ? error_of_loss : error_for(cause);
   req_status._cancelled = cause == Cause::cancelled && !dropped ? 1 : 0;
   if (sending() || (!outcome && cause != Cause::truncated)) return true;
-  describe(req_status, outcome ? *outcome : outcome.error().matched);
+  const Completion& message = outcome ? *outcome : outcome.error().matched;
+  if (is_stamped(call_.tag) && ((message.immediate ^ serial_) & stamp_mask) != 0) {
+    opal_output(0, "orrery: the members' counts differ in a collective, or have in an earlier one");
+    req_status.MPI_ERROR = MPI_ERR_ARG;
+  }
+  describe(req_status, message);
   req_status._ucount = std::min(req_status._ucount, payload_.length());
   payload_.unpack(req_status._ucount);
   return true;

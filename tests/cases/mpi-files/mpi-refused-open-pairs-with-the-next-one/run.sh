@@ -2,7 +2,7 @@
 # Bug: If `MPI_File_open` refuses a bad argument at one member, the others don't hear of it. That member's next opening completes their earlier one
 #   with `MPI_SUCCESS`, even if it names another file.
 # Found by: the author of a related fix, a model.
-# Promise: docs/mpi.md: after a member fails by itself, the communicator's collectives fail at every member. It admits this exception.
+# Promise: docs/mpi.md: after a member fails by itself, the communicator's collectives fail at every member.
 # Cause: Open MPI's refusal shows only at the error handler, which is not told the communicator.
 . "$(dirname "$0")/../../lib.sh"
 mpi_program ranks.c

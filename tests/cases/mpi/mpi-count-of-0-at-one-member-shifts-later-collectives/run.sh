@@ -2,7 +2,7 @@
 # Bug: If one member wrongly gives a collective of MPI a count of 0, it succeeds there at once, and the others don't hear of it. Its next call
 #   completes their earlier one, with `MPI_SUCCESS` and the wrong values.
 # Found by: the author of a related fix, a model.
-# Promise: docs/mpi.md: members that disagree on a length get an error. It admits this exception.
+# Promise: docs/mpi.md: members that disagree on a length get an error.
 # Cause: Open MPI returns success for a count of 0 without asking any component or calling an error handler.
 . "$(dirname "$0")/../../lib.sh"
 mpi_program ranks.c

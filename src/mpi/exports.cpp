@@ -1,0 +1,135 @@
+#include "mpi/exports.hpp"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstdint>
+#include <cstring>
+#include <utility>
+#include <vector>
+
+#include "mpi/interposition.hpp"
+#include "mpi/linkage.hpp"
+
+namespace orrery::mpi {
+namespace {
+
+using Address = ElfW(Addr);
+
+std::span<const ElfW(Phdr)> segments_of(const dl_phdr_info& library) {
+  return {library.dlpi_phdr, library.dlpi_phnum};
+}
+
+Address page_of(Address address) {
+  return address - address % ::getpagesize();
+}
+
+/// As the dynamic linker has left it. It is 0 outside the library.
+int protection_at(Address place, const dl_phdr_info& library) {
+  int protection = 0;
+  bool is_sealed = false;
+  for (const auto& segment : segments_of(library)) {
+    const Address start = library.dlpi_addr + segment.p_vaddr;
+    const Address end = start + segment.p_memsz;
+    if (segment.p_type == PT_GNU_RELRO) is_sealed = place >= page_of(start) && place < page_of(end);
+    if (segment.p_type != PT_LOAD || place < start || place >= end) continue;
+    protection = PROT_READ | ((segment.p_flags & PF_W) != 0 ? PROT_WRITE : 0) |
+                 ((segment.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
+  }
+  return is_sealed ? PROT_READ : protection;
+}
+
+bool store(Address value, void* place, const dl_phdr_info& library) {
+  const auto at = reinterpret_cast<Address>(place);
+  const int usual = protection_at(at, library);
+  const auto protect = [&](int protection) {
+    return (usual & PROT_WRITE) != 0 ||
+           ::mprotect(reinterpret_cast<void*>(page_of(at)), at + sizeof(value) - page_of(at),
+                      protection) == 0;
+  };
+  if (!protect(usual | PROT_WRITE)) return false;
+  std::memcpy(place, &value, sizeof(value));
+  return protect(usual);
+}
+
+class Rewriting {
+ public:
+  void add(const Export& item, void* libmpi) {
+    void* original = *item.original = ::dlsym(libmpi, item.name);
+    has_failed_ |= original == nullptr;
+    if (original != nullptr) exports_.push_back(item);
+  }
+
+  /// A function has two symbols, and the second is found only once the first has been changed.
+  bool run() {
+    while (!has_failed_ && find_symbols()) for_each_library<&Rewriting::change_symbols>();
+    for_each_library<&Rewriting::change_uses>();
+    return !has_failed_;
+  }
+
+ private:
+  template <auto visit>
+  void for_each_library() {
+    const auto call = [](dl_phdr_info* library, std::size_t, void* self) {
+      (static_cast<Rewriting*>(self)->*visit)(*library);
+      return 0;
+    };
+    ::dl_iterate_phdr(call, this);
+  }
+
+  bool find_symbols() {
+    symbols_.clear();
+    for (const Export& item : exports_) {
+      Dl_info found{};
+      ElfW(Sym)* symbol = nullptr;
+      ::dladdr1(*item.original, &found, reinterpret_cast<void**>(&symbol), RTLD_DL_SYMENT);
+      if (found.dli_saddr == *item.original) symbols_.emplace_back(&symbol->st_value, item.wrapper);
+    }
+    return !symbols_.empty();
+  }
+
+  void change_symbols(const dl_phdr_info& library) {
+    for (const auto& [place, wrapper] : symbols_) {
+      if (protection_at(reinterpret_cast<Address>(place), library) == 0) continue;
+      has_failed_ |= !store(reinterpret_cast<Address>(wrapper) - library.dlpi_addr, place, library);
+    }
+  }
+
+  void change_uses(const dl_phdr_info& library) {
+    for (const auto& segment : segments_of(library)) {
+      if (segment.p_type != PT_DYNAMIC) continue;
+      const Linkage linkage(library.dlpi_addr,
+                            reinterpret_cast<ElfW(Dyn)*>(library.dlpi_addr + segment.p_vaddr));
+      for (const auto uses : {linkage.calls(), linkage.other_uses()}) {
+        for (const Linkage::Relocation& use : uses)
+          change_use(linkage.name_of(use), linkage.place_of(use), library);
+      }
+    }
+  }
+
+  void change_use(std::string_view name, void* place, const dl_phdr_info& library) {
+    if (!name.starts_with("MPI") && !name.starts_with("PMPI")) return;
+    for (const Export& item : exports_) {
+      if (std::string_view(item.name).ends_with(name) &&
+          std::memcmp(place, item.original, sizeof(Address)) == 0)
+        has_failed_ |= !store(reinterpret_cast<Address>(item.wrapper), place, library);
+    }
+  }
+
+  std::vector<Export> exports_;
+  std::vector<std::pair<void*, void*>> symbols_;  ///< Where each has its value, and the wrapper.
+  bool has_failed_ = false;
+};
+
+}  // namespace
+
+bool wrap_exports(std::initializer_list<Export> exports) {
+  void* libmpi = ::dlopen(library_around(within_libmpi())->l_name, RTLD_LAZY | RTLD_NOLOAD);
+  if (libmpi == nullptr) return false;
+  Rewriting rewriting;
+  for (const Export& item : exports) rewriting.add(item, libmpi);
+  ::dlclose(libmpi);
+  return rewriting.run();
+}
+
+}  // namespace orrery::mpi

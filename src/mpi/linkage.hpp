@@ -1,0 +1,53 @@
+// The tables of the dynamic linker, for a library that is loaded.
+#pragma once
+
+#include <dlfcn.h>
+#include <link.h>
+
+#include <span>
+#include <string_view>
+
+namespace orrery::mpi {
+
+/// Null if the address is in none.
+inline const link_map* library_around(const void* address) {
+  Dl_info unused{};
+  link_map* library = nullptr;
+  const int found =
+      ::dladdr1(address, &unused, reinterpret_cast<void**>(&library), RTLD_DL_LINKMAP);
+  return found != 0 ? library : nullptr;
+}
+
+class Linkage {
+ public:
+  using Relocation = ElfW(Rela);
+
+  Linkage(ElfW(Addr) base, const ElfW(Dyn) * dynamic) : base_(base), dynamic_(dynamic) {}
+
+  [[nodiscard]] std::span<const Relocation> calls() const { return list(DT_JMPREL, DT_PLTRELSZ); }
+  [[nodiscard]] std::span<const Relocation> other_uses() const { return list(DT_RELA, DT_RELASZ); }
+  [[nodiscard]] void** place_of(const Relocation& use) const {
+    return reinterpret_cast<void**>(base_ + use.r_offset);
+  }
+  [[nodiscard]] std::string_view name_of(const Relocation& use) const {
+    return names_ + symbols_[ELF64_R_SYM(use.r_info)].st_name;
+  }
+
+ private:
+  /// The dynamic linker has already relocated the values that are addresses.
+  [[nodiscard]] ElfW(Addr) value(ElfW(Sxword) tag) const {
+    const ElfW(Dyn)* item = dynamic_;
+    while (item->d_tag != DT_NULL && item->d_tag != tag) ++item;
+    return item->d_tag == tag ? item->d_un.d_ptr : 0;
+  }
+  [[nodiscard]] std::span<const Relocation> list(ElfW(Sxword) start, ElfW(Sxword) bytes) const {
+    return {reinterpret_cast<const Relocation*>(value(start)), value(bytes) / sizeof(Relocation)};
+  }
+
+  ElfW(Addr) base_;
+  const ElfW(Dyn) * dynamic_;
+  const ElfW(Sym) * symbols_ = reinterpret_cast<const ElfW(Sym) *>(value(DT_SYMTAB));
+  const char* names_ = reinterpret_cast<const char*>(value(DT_STRTAB));
+};
+
+}  // namespace orrery::mpi
