@@ -36,8 +36,12 @@ void sleep_on(std::atomic<std::uint32_t>& word, std::uint32_t value, Duration ti
   ::syscall(SYS_futex, &word, FUTEX_WAIT, value, &limit, nullptr, 0);
 }
 
+void wake_on(const std::atomic<std::uint32_t>& word, int sleepers) {
+  ::syscall(SYS_futex, &word, FUTEX_WAKE, sleepers, nullptr, nullptr, 0);
+}
+
 void wake_all_on(const std::atomic<std::uint32_t>& word) {
-  ::syscall(SYS_futex, &word, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
+  wake_on(word, INT_MAX);
 }
 
 }  // namespace orrery::ipc

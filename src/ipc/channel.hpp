@@ -150,6 +150,7 @@ class PulseWatch {
 
 /// Sleeps while `word` holds `value`, until woken or for `timeout`. Works across processes.
 void sleep_on(std::atomic<std::uint32_t>& word, std::uint32_t value, Duration timeout);
+void wake_on(const std::atomic<std::uint32_t>& word, int sleepers);
 void wake_all_on(const std::atomic<std::uint32_t>& word);
 
 /// The bit of `rank_asleep` which says that a thread sleeps in the kernel. Without it, threads have

@@ -1,6 +1,7 @@
 #include "launch/coordinator.hpp"
 
 #include "bootstrap/listen_address.hpp"
+#include "launch/descendants.hpp"
 #include "launch/machine.hpp"
 #include "launch/signals.hpp"
 
@@ -39,7 +40,11 @@ int Coordinator::run() {
   printer_.emplace(*loop_);
   loop_->watch(guard_, [this] { abandoned_ = true; });
   const SignalWatcher signals(*loop_, [this](int number) { on_signal(number); });
-  if (plan_.hosts_meeting()) open_hub();
+  if (plan_.hosts_meeting()) {
+    open_hub();
+  } else if (plan_.options.on_failure == FailurePolicy::recover) {
+    keep_waking_machine();
+  }
   loop_->run_until([this] { return machines_.empty() || abandoned_; });
   if (hub_ && !abandoned_) close_hub();
   // Nothing but the last words should have to wait for their reader.
@@ -110,6 +115,15 @@ void Coordinator::open_hub() {
   for (Descriptor& socket : std::exchange(machine_sockets_, {})) {
     hub_->admit_local(std::move(socket));
   }
+}
+
+/// Away from the hub, only the machine's process hears of the team's end. While that is stopped and
+/// its agent runs, all other machines would wait for it.
+void Coordinator::keep_waking_machine() {
+  clock_->after(Machine::straggler_patience, [this] {
+    for (const auto& [process, machine] : machines_) wake_if_stopped(process);
+    keep_waking_machine();
+  });
 }
 
 /// Hears the local machines out, as their last messages can trail the news of their exit.

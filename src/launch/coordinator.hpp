@@ -23,6 +23,7 @@ class Coordinator {
   Outcome<> start_machines();
   Outcome<> start_machine(const LocalMachine& machine, const wire::NetworkAddress& meeting_address);
   void open_hub();
+  void keep_waking_machine();
   void close_hub();
   void await_hub(Duration patience, const std::function<bool()>& done);
   [[nodiscard]] int status() const;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -53,6 +54,12 @@ void resume_children(pid_t parent, bool (*is_chosen)(pid_t)) {
   }
 }
 
+bool descends_from(pid_t process, pid_t ancestor) {
+  return std::ranges::any_of(children_of(ancestor), [process](pid_t child) {
+    return child == process || descends_from(process, child);
+  });
+}
+
 }  // namespace
 
 std::vector<pid_t> children_of(pid_t parent) {
@@ -64,6 +71,19 @@ std::vector<pid_t> children_of(pid_t parent) {
     for (pid_t child = 0; list >> child;) children.push_back(child);
   }
   return children;
+}
+
+bool is_stopped(pid_t process) {
+  const char state = status_of(process, "State:\t");
+  return state == 'T' || state == 't';
+}
+
+void kill_descendant(pid_t process) {
+  if (descends_from(process, ::getpid())) ::kill(process, SIGKILL);
+}
+
+void wake_if_stopped(pid_t process) {
+  if (is_stopped(process) && !is_traced(process)) ::kill(process, SIGCONT);
 }
 
 void suspend_descendants() {

@@ -11,6 +11,12 @@ namespace orrery::launch {
 /// Returns none where the kernel keeps no such lists.
 std::vector<pid_t> children_of(pid_t parent);
 
+/// By a signal, or by a debugger.
+bool is_stopped(pid_t process);
+
+/// Does nothing if the id is that of no descendant.
+void kill_descendant(pid_t process);
+
 // A shell with job control takes its child's stop for that child's end. So it must be stopped
 // before the child is, and go on only after the child has. A debugger would see the stop in any
 // order, so what it traces is left alone.
@@ -21,5 +27,6 @@ void suspend_descendants();
 void resume_descendants();
 /// The same, but those that run get no signal.
 void wake_stopped_descendants();
+void wake_if_stopped(pid_t process);
 
 }  // namespace orrery::launch

@@ -302,6 +302,7 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
   const bool failed = !ending.clean() || in_mpi;
   rank.crashed = !ending.clean() && !was_killed(ending);
   team_notes_.read();
+  if (!ending.clean() && is_expendable(rank) && state_ != State::stopping) close_run(rank);
   const bool restarts = !ending.clean() && (plan_.options.on_failure == FailurePolicy::restart ||
                                             replaces_for_team(rank));
   const Failure failure = failure_of(rank, ending);
@@ -411,6 +412,7 @@ void Machine::replace_agent() {
     if (rank.over) over.push_back(*rank.over);
   }
   if (output_is_lost_) over.push_back(lost_output);
+  verdict_.inherit(agent_.team_news());
   const auto replaced = agent_.replace(over);
   if (replaced) return;
   if (!recovers() || state_ == State::stopping) return fail({.reason = replaced.error()});

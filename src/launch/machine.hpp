@@ -62,6 +62,8 @@ class Machine {
     std::optional<wire::RankExit> over;  ///< Set once it will not run again.
     wire::TeamFate team_fate{};          ///< As it has said itself.
     bool crashed = false;                ///< Whether its last process has failed by its own doing.
+    std::uint16_t run = 0;               ///< Counts its failures under `recover`, and may wrap.
+    int lonely_runs = 0;                 ///< Its failures since it last heard from its team.
     bool began_mpi = false;
     bool speaks_pmi = false;
     bool has_last_words = false;  ///< While a stop waits for its filter.
@@ -115,6 +117,9 @@ class Machine {
   [[nodiscard]] bool recovers() const { return plan_.options.on_failure == FailurePolicy::recover; }
   void introduce_team(const RankProcess& rank, bootstrap::Environment& environment) const;
   void on_team_note(const wire::TeamNote& note);
+  /// After a failure that is left to the team. A program that has outlived its wrapper is killed.
+  void close_run(RankProcess& rank);
+  [[nodiscard]] bool is_of_closed_run(const wire::TeamNote& note) const;
   /// Also passes on whatever has changed of `team_`.
   void learn_of_team(wire::TeamFate fate);
   void end_stragglers();
@@ -202,7 +207,8 @@ class Machine {
   bool told_hub_all_ = false;
   bool explained_ = false;
   bool output_is_lost_ = false;
-  TeamNotes team_notes_{loop_, std::bind_front(&Machine::on_team_note, this)};
+  TeamNotes team_notes_{loop_, std::bind_front(&Machine::on_team_note, this),
+                        std::bind_front(&Machine::is_of_closed_run, this)};
   wire::TeamNews team_;
   bool has_withdrawn_from_team_ = false;
   bool has_told_why_team_failed_ = false;

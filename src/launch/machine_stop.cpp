@@ -281,6 +281,9 @@ int Machine::conclude() {
   auto failure = vouches ? verdict_.failure_or_doubt() : verdict_.failure();
   if (recovers()) failure = team_failure();
   if (!failure) return 0;
+  // It may come from a machine that has rejoined, and an exit status alone could mean a signal.
+  if (recovers() && plan_.on_one_host() && verdict_.failure())
+    tell_hub(Message::of(Message::Kind::failed, *failure));
   const bool explains = vouches || (recovers() && !verdict_.failure() && place_.id.value == 0);
   if (state_ == State::lingering && explains && !named_.contains(failure->reason)) {
     report(failure->reason);

@@ -12,10 +12,19 @@ namespace orrery::launch {
 
 using wire::TeamFate;
 
+namespace {
+
+/// Once some process has given the team up, so many failures without a word from it show that none
+/// is left. A rank that fails before its patience ends would never give up by itself.
+constexpr int lonely_run_limit = 4;
+
+}  // namespace
+
 void Machine::introduce_team(const RankProcess& rank, bootstrap::Environment& environment) const {
   environment.remove(wire::team_notes_variable);
   environment.remove(wire::team_crashed_variable);
   if (rank.crashed) environment.set(wire::team_crashed_variable, "1");
+  environment.set(wire::team_run_variable, std::to_string(rank.run));
   environment.set(wire::spare_machines_variable, std::to_string(plan_.options.spare_machines));
   if (recovers()) environment.set(wire::team_notes_variable, team_notes_.name());
 }
@@ -23,13 +32,28 @@ void Machine::introduce_team(const RankProcess& rank, bootstrap::Environment& en
 void Machine::on_team_note(const wire::TeamNote& note) {
   const auto rank = std::ranges::find(ranks_, note.rank, &RankProcess::rank);
   if (rank == ranks_.end()) return;
-  if (note.fate == TeamFate::running) return report(note.text.data());
+  if (note.has_met_team != 0) rank->lonely_runs = 0;
+  if (note.fate == TeamFate::running) {
+    if (note.text.front() != '\0') report(note.text.data());
+    return;
+  }
   if (note.fate != TeamFate::finished && !std::exchange(has_told_why_team_failed_, true)) {
     report(fmt::format("machine {} gives up: {}", place_.id.value, note.text.data()));
   }
   // The failure of a further team is one of a rank that has heard of the finish.
   rank->team_fate = std::max(rank->team_fate, note.fate);
   learn_of_team(note.fate);
+}
+
+void Machine::close_run(RankProcess& rank) {
+  ++rank.run;
+  ++rank.lonely_runs;
+  team_notes_.read();
+}
+
+bool Machine::is_of_closed_run(const wire::TeamNote& note) const {
+  const auto rank = std::ranges::find(ranks_, note.rank, &RankProcess::rank);
+  return rank != ranks_.end() && rank->run != note.run;
 }
 
 void Machine::learn_of_team(TeamFate fate) {
@@ -67,6 +91,7 @@ bool Machine::is_expendable(const RankProcess& rank) const {
 }
 
 bool Machine::replaces_for_team(RankProcess& rank) {
+  if (team_.fate == TeamFate::given_up && rank.lonely_runs >= lonely_run_limit) return false;
   return recovers() && team_.fate < TeamFate::failed && !has_withdrawn_from_team_ &&
          rank.team_fate == TeamFate::running && !rank.began_mpi &&
          rank.restarts.spend(Clock::now());

@@ -18,6 +18,8 @@ namespace {
 
 /// For each file, the author who has left a line unfinished, or 0. The turn at writing guards it.
 using OpenLines = std::array<std::atomic<std::uint64_t>, 2>;
+/// Stands for the author during a write, which its death or stop may cut off anywhere.
+constexpr std::uint64_t amid_writing = UINT64_MAX;
 OpenLines own_open_lines;
 OpenLines* open_lines = &own_open_lines;
 
@@ -62,9 +64,11 @@ int print(const Text& text) {
   const std::size_t file = file_of(text.target);
   const ProcessLock turn = ProcessLock::at_writing(file);
   const bool ends_line = line_ends(text.target).find(text.bytes.back()) != std::string_view::npos;
-  const std::uint64_t previous = (*open_lines)[file].exchange(ends_line ? 0 : text.author);
+  const std::uint64_t previous = (*open_lines)[file].exchange(amid_writing);
   if (previous != 0 && previous != text.author) write_whole(text.target, "\n");
-  return write_whole(text.target, text.bytes);
+  const int error = write_whole(text.target, text.bytes);
+  (*open_lines)[file] = ends_line ? 0 : text.author;
+  return error;
 }
 
 int check_printed(int target) {

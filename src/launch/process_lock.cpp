@@ -1,55 +1,89 @@
 #include "launch/process_lock.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
-#include <thread>
+#include <array>
+#include <atomic>
 
 #include "base/descriptor.hpp"
 #include "base/time.hpp"
+#include "ipc/channel.hpp"
+#include "launch/descendants.hpp"
 
 namespace orrery::launch {
 namespace {
 
-constexpr off_t writing_lanes = 2;
-constexpr off_t spawning_lanes = 4;
+constexpr std::size_t writing_lanes = 2;
+constexpr std::size_t spawning_lanes = 4;
+/// How often one that waits looks at the holder.
+constexpr Duration watch_interval = 100ms;
 
-/// A turn is the lock on one byte of this file.
-Descriptor& lock_file() {
+/// Each has the id of the process whose turn it is, or 0.
+using Lanes = std::array<std::atomic<std::uint32_t>, writing_lanes + spawning_lanes>;
+Lanes* lanes = nullptr;
+
+/// A process that takes turns locks the byte of its id here. That ends with its death, and so tells
+/// it from a stranger that has the id afterwards.
+Descriptor& roll() {
   static Descriptor file;
   return file;
 }
 
-void set_lock(off_t lane, short type) {
-  const struct flock lock {
-    .l_type = type, .l_whence = SEEK_SET, .l_start = lane, .l_len = 1
-  };
-  if (!lock_file()) return;
-  // The kernel takes a process for one thread, and so sees deadlocks where there are none.
-  while (TEMP_FAILURE_RETRY(::fcntl(lock_file().get(), F_SETLKW, &lock)) != 0 && errno == EDEADLK) {
-    std::this_thread::sleep_for(1ms);
-  }
+struct flock place_of(pid_t process) {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = process, .l_len = 1};
+}
+
+void enrol(pid_t self) {
+  static std::atomic<pid_t> enrolled = 0;
+  if (enrolled == self) return;
+  const struct flock lock = place_of(self);
+  ::fcntl(roll().get(), F_SETLK, &lock);
+  enrolled = self;
+}
+
+bool has_lost_turn(pid_t holder) {
+  if (holder == ::getpid()) return false;
+  struct flock lock = place_of(holder);
+  return ::fcntl(roll().get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK || is_stopped(holder);
 }
 
 }  // namespace
 
 void share_turns() {
-  if (auto file = create_shared_memory("orrery-turns", 0)) lock_file() = std::move(*file);
+  auto file = create_shared_memory("orrery-turns", sizeof(Lanes));
+  if (!file) return;
+  void* memory = ::mmap(nullptr, sizeof(Lanes), PROT_READ | PROT_WRITE, MAP_SHARED, file->get(), 0);
+  if (memory == MAP_FAILED) return;
+  lanes = new (memory) Lanes{};
+  roll() = std::move(*file);
 }
 
 ProcessLock ProcessLock::at_writing(std::size_t file) {
-  return ProcessLock(static_cast<off_t>(file));
+  return ProcessLock(file);
 }
 
 ProcessLock ProcessLock::at_spawning(std::uint16_t machine) {
   return ProcessLock(writing_lanes + machine % spawning_lanes);
 }
 
-ProcessLock::ProcessLock(off_t lane) : lane_(lane) {
-  set_lock(lane_, F_WRLCK);
+ProcessLock::ProcessLock(std::size_t lane) : lane_(lane) {
+  if (lanes == nullptr) return;
+  const pid_t self = ::getpid();
+  enrol(self);
+  std::atomic<std::uint32_t>& turn = (*lanes)[lane_];
+  std::uint32_t holder = 0;
+  while (!turn.compare_exchange_strong(holder, static_cast<std::uint32_t>(self))) {
+    ipc::sleep_on(turn, holder, watch_interval);
+    if (turn != holder || !has_lost_turn(static_cast<pid_t>(holder))) holder = 0;
+  }
 }
 
 ProcessLock::~ProcessLock() {
-  set_lock(lane_, F_UNLCK);
+  if (lanes == nullptr) return;
+  auto self = static_cast<std::uint32_t>(::getpid());
+  if ((*lanes)[lane_].compare_exchange_strong(self, 0)) ipc::wake_on((*lanes)[lane_], 1);
 }
 
 }  // namespace orrery::launch

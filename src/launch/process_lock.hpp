@@ -1,7 +1,6 @@
-// Lets the processes of one launcher take turns. Unlike a mutex, a turn ends with its holder.
+// Lets the processes of one launcher take turns. Unlike a mutex, a turn ends soon after its holder
+// has died or been stopped.
 #pragma once
-
-#include <unistd.h>
 
 #include <cstddef>
 #include <cstdint>
@@ -23,9 +22,9 @@ class ProcessLock {
   ~ProcessLock();
 
  private:
-  explicit ProcessLock(off_t lane);
+  explicit ProcessLock(std::size_t lane);
 
-  off_t lane_;
+  std::size_t lane_;
 };
 
 }  // namespace orrery::launch

@@ -4,6 +4,7 @@
 
 #include "bootstrap/agent_process.hpp"
 #include "ipc/local_socket.hpp"
+#include "launch/descendants.hpp"
 
 namespace orrery::launch {
 
@@ -18,23 +19,29 @@ Outcome<> TeamNotes::listen() {
 void TeamNotes::read() {
   if (!socket_) return;
   while (Descriptor caller = ipc::accept_past_strangers(socket_).first) {
-    loop_.watch(callers_.emplace_back(std::move(caller)), [this] { read(); });
+    loop_.watch(callers_.emplace_back(Caller{.socket = std::move(caller)}).socket,
+                [this] { read(); });
   }
-  callers_.remove_if([this](const Descriptor& caller) {
+  callers_.remove_if([this](Caller& caller) {
     if (read_from(caller)) return false;
-    loop_.forget(caller);
+    loop_.forget(caller.socket);
     return true;
   });
 }
 
-bool TeamNotes::read_from(const Descriptor& caller) {
+bool TeamNotes::read_from(Caller& caller) {
   wire::TeamNote note;
   ssize_t length = 0;
-  while ((length = ::recv(caller.get(), &note, sizeof(note), MSG_DONTWAIT)) == sizeof(note)) {
+  while ((length = ::recv(caller.socket.get(), &note, sizeof(note), MSG_DONTWAIT)) ==
+         sizeof(note)) {
     note.text.back() = '\0';
-    if (note.fate <= wire::TeamFate::finished) listener_(note);
+    caller.last_note = note;
+    if (note.fate <= wire::TeamFate::finished && !is_stale_(note)) listener_(note);
   }
-  return length < 0 && errno == EAGAIN;
+  if (length >= 0 || errno != EAGAIN) return false;
+  if (!caller.last_note || !is_stale_(*caller.last_note)) return true;
+  if (const auto process = ipc::trusted_peer(caller.socket)) kill_descendant(*process);
+  return false;
 }
 
 }  // namespace orrery::launch

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
 #include "ipc/public_socket.hpp"
 #include "launch/event_loop.hpp"
@@ -14,22 +15,33 @@ class TeamNotes {
  public:
   using Listener = std::function<void(const wire::TeamNote&)>;
 
-  TeamNotes(EventLoop& loop, Listener listener) : loop_(loop), listener_(std::move(listener)) {}
+  /// Whether the process that has sent the note should be dead by now.
+  using IsStale = std::function<bool(const wire::TeamNote&)>;
+
+  TeamNotes(EventLoop& loop, Listener listener, IsStale is_stale)
+      : loop_(loop), listener_(std::move(listener)), is_stale_(std::move(is_stale)) {}
 
   Outcome<> listen();
   [[nodiscard]] const std::string& name() const { return name_; }
   /// Gives the listener every note that has been sent, without waiting for the loop's turn.
+  /// A stale process is killed instead, as it would keep its successor out of the job.
   void read();
 
  private:
-  /// False once its process has closed it.
-  bool read_from(const Descriptor& caller);
+  struct Caller {
+    Descriptor socket;
+    std::optional<wire::TeamNote> last_note;
+  };
+
+  /// False once its process has closed it, or has been killed.
+  bool read_from(Caller& caller);
 
   EventLoop& loop_;
   Listener listener_;
+  IsStale is_stale_;
   std::string name_;
   ipc::PublicSocket socket_;
-  std::list<Descriptor> callers_;  ///< One for each process that has a team.
+  std::list<Caller> callers_;  ///< One for each process that has a team.
 };
 
 }  // namespace orrery::launch

@@ -42,8 +42,9 @@ bool Verdict::has_lost_last_work(const wire::TeamNews& from_agent) const {
   // A machine may be lost to this one alone.
   if (hub_vouches_for_all()) return false;
   if (from_agent.last_work_is_lost != 0) return true;
-  if (!ending_) return !lost_at_last_work_.empty();
-  return ending_->incomplete != 0 && lost_at_last_work_.contains(ending_->missing);
+  if (!ending_) return earlier_agent_missed_work_ || !lost_at_last_work_.empty();
+  return ending_->incomplete != 0 &&
+         (earlier_agent_missed_work_ || lost_at_last_work_.contains(ending_->missing));
 }
 
 /// It speaks only for the starts that came to the meeting.

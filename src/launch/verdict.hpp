@@ -19,6 +19,10 @@ class Verdict {
   /// The hub is gone, or is waited for no longer.
   void give_up_hub() { hub_will_speak_ = false; }
   void hear_agent(const wire::JobEnding& ending) { ending_ = ending; }
+  /// For an agent that is replaced, since its successor never hears from a machine that is gone.
+  void inherit(const wire::TeamNews& news) {
+    earlier_agent_missed_work_ |= news.last_work_is_lost != 0;
+  }
 
   /// Whether the hub has given its verdict, so that the end of its link is no failure.
   [[nodiscard]] bool hub_has_decided() const { return hub_has_decided_; }
@@ -38,6 +42,7 @@ class Verdict {
   std::optional<Failure> from_hub_;
   std::optional<wire::JobEnding> ending_;
   std::set<wire::MachineId> lost_at_last_work_;  ///< To the hub.
+  bool earlier_agent_missed_work_ = false;
   bool hub_will_speak_;
   bool hub_has_decided_ = false;
   bool hub_saw_success_ = false;

@@ -57,8 +57,16 @@ Outcome<Descriptor> reach_launcher() {
   return name != nullptr ? ipc::connect_locally(name) : Descriptor();
 }
 
+Reporter::Reporter(const Job& job, Descriptor launcher)
+    : job_(job), launcher_(std::move(launcher)) {
+  if (const char* run = std::getenv(wire::team_run_variable))
+    run_ = static_cast<std::uint16_t>(std::strtoul(run, nullptr, 10));
+}
+
 void Reporter::observe(const Member& member, Instant now, const std::string& trouble) {
   using enum wire::TeamFate;
+  const bool has_met_team = member.view()->number > 0;
+  if (std::exchange(has_met_team_, has_met_team) != has_met_team) tell(running, "");
   if (member.outcome() != Ending::running) {
     if (std::exchange(has_told_end_, true)) return;
     const wire::TeamFate failure = is_agreed(member.outcome()) ? failed : given_up;
@@ -120,7 +128,10 @@ std::string Reporter::describe(const wire::TeamRecovery& recovery) const {
 
 void Reporter::tell(wire::TeamFate fate, const std::string& text) const {
   if (!launcher_) return;
-  wire::TeamNote note{.fate = fate, .rank = job_.world().rank()};
+  wire::TeamNote note{.fate = fate,
+                      .has_met_team = has_met_team_.value_or(false),
+                      .run = run_,
+                      .rank = job_.world().rank()};
   text.copy(note.text.data(), note.text.size() - 1);
   (void)ipc::send_packet(launcher_, bytes_of(note));  // A launcher takes its ranks with it.
 }

@@ -20,7 +20,7 @@ Outcome<Descriptor> reach_launcher();
 
 class Reporter {
  public:
-  Reporter(const Job& job, Descriptor launcher) : job_(job), launcher_(std::move(launcher)) {}
+  Reporter(const Job& job, Descriptor launcher);
 
   /// After each round of the protocol.
   void observe(const Member& member, Instant now, const std::string& trouble);
@@ -33,6 +33,8 @@ class Reporter {
 
   const Job& job_;
   Descriptor launcher_;
+  std::uint16_t run_ = 0;
+  std::optional<bool> has_met_team_;  ///< As the launcher was last told.
   bool has_told_end_ = false;
   std::uint32_t seen_view_ = 0;
   std::optional<Instant> stalled_since_;  ///< From a revocation until a later view is restored.

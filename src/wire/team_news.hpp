@@ -21,7 +21,7 @@ struct TeamNews {
   TeamFate fate{};
   /// From the owner: ranks that have heard of the finish still run. Nobody would repeat their work.
   std::uint8_t does_last_work = 0;
-  /// From the agent, at the job's end: a machine was lost while it did such work.
+  /// From the agent: a machine was lost while it did such work. Until the job's end it may return.
   std::uint8_t last_work_is_lost = 0;
   std::array<std::uint8_t, 2>
       unused{};  ///< Makes its length differ from that of the other packets.

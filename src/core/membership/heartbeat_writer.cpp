@@ -83,6 +83,7 @@ wire::Heartbeat HeartbeatWriter::heartbeat_for(const Machine& machine) const {
           .job_status = tidings.job_status,
           .farewell = tidings.farewell,
           .does_last_work = tidings.does_last_work,
+          .last_work_is_lost = tidings.last_work_is_lost,
           .team_fate = static_cast<std::uint8_t>(tidings.team_fate),
           .stop_status = tidings.stop_status,
           .stalled = link.ended_in_stall(),

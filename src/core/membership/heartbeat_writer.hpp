@@ -27,6 +27,7 @@ class HeartbeatWriter {
     Duration gossip_until{};
     wire::TeamFate team_fate{};
     bool does_last_work = false;
+    bool last_work_is_lost = false;
   };
 
   HeartbeatWriter(Environment& environment, Directory& directory);

@@ -38,6 +38,7 @@ void Termination::hear_of_team(const Machine& machine, const wire::Heartbeat& he
   if (heard > wire::TeamFate::finished) return;
   wire::TeamFate& fate = heartbeat_writer_.tidings.team_fate;
   fate = std::max(fate, heard);
+  heard_of_lost_work_ |= heartbeat.last_work_is_lost != 0;
   if (heartbeat.does_last_work != 0 && machine.finished == 0) {
     at_last_work_[machine.id] = heartbeat.sender.seated_at;
   } else {
@@ -55,10 +56,20 @@ void Termination::note_team_news(const wire::TeamNews& news) {
   }
 }
 
-/// Without a roll call, every machine has finished, though not each has said so to this one.
 wire::TeamNews Termination::team_news() const {
-  return {.fate = heartbeat_writer_.tidings.team_fate,
-          .last_work_is_lost = roll_call_ && job_finished() && !at_last_work_.empty()};
+  return {.fate = heartbeat_writer_.tidings.team_fate, .last_work_is_lost = misses_last_work()};
+}
+
+bool Termination::misses_last_work() const {
+  if (!job_finished()) {
+    return std::ranges::any_of(at_last_work_, [this](const auto& work) {
+      return directory_[work.first].link.state == LinkState::lost;
+    });
+  }
+  // Without a roll call, every machine has finished, though not each has said so to this one.
+  if (!roll_call_) return false;
+  // What another machine has lost may have finished within this one's hearing.
+  return !at_last_work_.empty() || (heard_of_lost_work_ && outcome().incomplete != 0);
 }
 
 bool Termination::exchange_farewells() {
@@ -68,6 +79,7 @@ bool Termination::exchange_farewells() {
   };
   if (roll_call_ && std::ranges::any_of(directory_.met(), may_yet_finish)) return false;
   const bool first = !std::exchange(heartbeat_writer_.tidings.farewell, true);
+  heartbeat_writer_.tidings.last_work_is_lost = misses_last_work();
   bool awaits_any = false;
   for (Machine* machine : roll_call_ ? directory_.met() : neighbours_) {
     if (!directory_.in_job(machine->id) || directory_.is_self(*machine)) continue;

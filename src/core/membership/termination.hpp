@@ -58,6 +58,7 @@ class Termination {
   /// Whether the machine may yet speak. If so, it is watched.
   bool expect_word_from(Machine& machine);
   [[nodiscard]] bool needs_order_to_stop(const Machine& machine) const;
+  [[nodiscard]] bool misses_last_work() const;
   void call_roll();
   void pass_stop_on();
   void hear_of_team(const Machine& machine, const wire::Heartbeat& heartbeat);
@@ -70,6 +71,7 @@ class Termination {
   bool& roll_call_ = heartbeat_writer_.tidings.roll_call;
   /// The other machines that do their last work, each with the seat of that start.
   std::map<wire::MachineId, Duration> at_last_work_;
+  bool heard_of_lost_work_ = false;
   bool end_heard_ = false;
   bool awaits_roll_ = false;
 };
