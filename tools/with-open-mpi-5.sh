@@ -15,7 +15,7 @@ skip() {
 unshare --mount true 2> /dev/null || skip "that needs root"
 if [[ ! -e $system/complete ]]; then
   packages=$(sed -e '/^# Checks and tests/,$d' -e 's/\s*#.*//' -e '/^$/d' "$checkout/tools/packages.txt" | tr '\n' ,)
-  packages+=gfortran,iproute2,jq,libgmock-dev,libmpich-dev,libxxhash-dev,mpich,nftables,procps,python3
+  packages+=gfortran,iproute2,jq,libgmock-dev,libmpich-dev,libxxhash-dev,mount,mpich,nftables,procps,python3
   rm -rf "$system"
   mkdir -p "$system"
   timeout 900 mmdebstrap --quiet --variant=apt --include="$packages" trixie "$system" < /dev/null ||

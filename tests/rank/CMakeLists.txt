@@ -25,6 +25,27 @@ function(conformance name filter)
                                                       ENVIRONMENT "${job_SETTINGS}")
 endfunction()
 
+# full_conformance(NAME FILTER MACHINES RANKS [options...]). With a rank on every core, the agent
+# works on theirs, and in batches. These jobs are pinned, and so run alone.
+cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
+function(full_conformance name filter machines ranks)
+  math(EXPR needed "${machines} * ${ranks}")
+  if(cores GREATER_EQUAL needed)
+    conformance(full.${name} ${filter} LAUNCH --machines ${machines} --ranks-per-machine ${ranks}
+                --cores-per-machine ${ranks} ${ARGN})
+    set_tests_properties(conformance.full.${name} PROPERTIES RUN_SERIAL ON)
+  endif()
+endfunction()
+
+# fault_conformance(NAME FILTER MACHINES RANKS): with spare cores, and with a rank on every core. The
+# presets are tested side by side and would be pinned to the same cores, so only one does the latter.
+function(fault_conformance name filter machines ranks)
+  conformance(${name} ${filter} LAUNCH --machines ${machines} --ranks-per-machine ${ranks} --on-failure continue)
+  if(NOT ORRERY_SANITIZERS)
+    full_conformance(${name} ${filter} ${machines} ${ranks} --on-failure continue)
+  endif()
+endfunction()
+
 set(self --machines 1 --ranks-per-machine 1)
 set(one_machine --machines 1 --ranks-per-machine 3)
 set(network --machines 3 --ranks-per-machine 1)
@@ -89,16 +110,12 @@ foreach(transport one_machine network)
 endforeach()
 conformance(alone Groups*:Endpoints*:BadInput*:OneSided*)
 conformance(polling Messages.Bursts*:Waiting* LAUNCH --machines 2 --ranks-per-machine 1 --poll)
-# With a rank on every core, the agent works on theirs, and in batches. These jobs are pinned.
-cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
 foreach(machines 1 2)
-  math(EXPR needed "2 * ${machines}")
-  if(cores GREATER_EQUAL needed)
-    conformance(full.${machines} -Fault*:Flooded*:Huge*:Large*:Many*:Segments* LAUNCH --machines ${machines} --ranks-per-machine 2
-                --cores-per-machine 2)
-    set_tests_properties(conformance.full.${machines} PROPERTIES RUN_SERIAL ON)
-  endif()
+  full_conformance(${machines} -Fault*:Flooded*:Huge*:Large*:Many*:Segments* ${machines} 2)
 endforeach()
+if(NOT ORRERY_SANITIZERS)
+  full_conformance(segments Segments* 1 5)
+endif()
 conformance(polling.blocks Staging*None:Messages.ArriveExactly* LAUNCH --machines 2 --ranks-per-machine 2 --poll)
 conformance(polling.unchecked_blocks Staging*None:Messages.ArriveExactly* LAUNCH --machines 2 --ranks-per-machine 2 --poll
             SETTINGS ${unchecked})
@@ -114,7 +131,7 @@ conformance(many_operations.one_machine Many* LAUNCH --machines 1 --ranks-per-ma
 conformance(many_operations.network Many* LAUNCH --machines 2 --ranks-per-machine 1)
 conformance(segments Segments* LAUNCH --machines 1 --ranks-per-machine 5)
 foreach(fault Death Leave Stop)
-  conformance(segments.${fault} FaultInSegment.${fault} LAUNCH ${one_machine} --on-failure continue)
+  fault_conformance(segments.${fault} FaultInSegment.${fault} 1 3)
 endforeach()
 conformance(nine_ranks Collectives*:Groups* LAUNCH --machines 3 --ranks-per-machine 3)
 if(NOT ORRERY_SANITIZERS)
@@ -127,21 +144,18 @@ endif()
 foreach(fault DeadMember AnExitingRank AnExitAfter KilledAgent StoppedAgent PausedAgent SilentMachine LocalReadsEndAtAWithdrawal
               LocalReadsEndWithTheirOwner LocalReadsEndWithTheAgent FurtherEndpoints FlushReports
               GroupsOfOneContext AFailureOutlives StartedCollectives)
-  conformance(fault.${fault} Fault.${fault}* LAUNCH --machines 2 --ranks-per-machine 2
-              --on-failure continue)
+  fault_conformance(fault.${fault} Fault.${fault}* 2 2)
 endforeach()
 foreach(fault DeadReceiver NoSend DyingSender Blocks StoppedEnd Scribbler)
-  conformance(fault.pair.${fault} FaultOfPair.${fault}* LAUNCH ${one_machine} --on-failure continue)
+  fault_conformance(fault.pair.${fault} FaultOfPair.${fault}* 1 3)
 endforeach()
 conformance(fault.pair.DeadReceiver.late_watchdog FaultOfPair.DeadReceiver* LAUNCH ${one_machine}
             --on-failure continue SETTINGS LATE_THREAD=orrery-keeper)
 foreach(fault Death LostAgent Pauses)
-  conformance(fault.Strided${fault} FaultInStrided.${fault}* LAUNCH --machines 2 --ranks-per-machine 2
-              --on-failure continue)
+  fault_conformance(fault.Strided${fault} FaultInStrided.${fault}* 2 2)
 endforeach()
 foreach(fault PausedAgents Damage Reset Cut LastBarrier LongSteps StoppedSender StoppedReceiver DyingPeer Leave LongStop Shortage)
-  conformance(fault.direct.${fault} FaultOfDirect.${fault}* LAUNCH --machines 2 --ranks-per-machine 1
-              --on-failure continue)
+  fault_conformance(fault.direct.${fault} FaultOfDirect.${fault}* 2 1)
 endforeach()
 foreach(call AProbe AClaim ACancel)
   conformance(fault.backlog.${call} FaultWithBacklog.${call}* LAUNCH --machines 1 --ranks-per-machine 2)

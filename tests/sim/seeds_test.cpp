@@ -18,7 +18,8 @@ void expect_promises_kept(const TrialPlan& plan) {
       << "replay with: simulate --verbose --seed " << plan.seed << " --machines " << plan.machines
       << (plan.stops ? " --stops" : "") << (plan.flaps ? " --flaps" : "")
       << (plan.leavers ? " --leavers" : "") << (plan.piles ? " --piles" : "")
-      << (plan.addresses ? " --addresses" : "");
+      << (plan.addresses ? " --addresses" : "") << (plan.pairs ? " --pairs" : "")
+      << (plan.direct ? " --direct" : "");
 }
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
@@ -60,6 +61,18 @@ TEST(Simulation, PilesAtTheCapKeepThePromises) {
   }
 }
 
+/// Real jobs have both.
+TEST(Simulation, PairRingsBesideDirectConnectionsKeepThePromises) {
+  for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
+    expect_promises_kept({.seed = seed,
+                          .stops = seed % 4 == 1,
+                          .flaps = seed % 4 == 2,
+                          .leavers = seed % 4 == 3,
+                          .pairs = true,
+                          .direct = true});
+  }
+}
+
 /// Two fifths of these seeds fail, by the two open cases on holdups. None may fail in any other
 /// way.
 TEST(Simulation, CopiesThatAreHeldUpShowOnlyOpenBugs) {
@@ -75,6 +88,15 @@ TEST(Simulation, WritersThatEndWhileTheyAreStuckShowOnlyOpenBugs) {
     const TrialResult result = run_trial({.seed = seed, .leavers = true, .holdups = true});
     EXPECT_TRUE(result.violation.empty() || result.only_open_bugs)
         << result.violation << "\nreplay with: simulate --verbose --holdups --leavers --seed "
+        << seed;
+  }
+}
+
+TEST(Simulation, PilesBesideCopiesThatAreHeldUpShowOnlyOpenBugs) {
+  for (std::uint64_t seed = 0; seed < seeds_per_batch / 4; ++seed) {
+    const TrialResult result = run_trial({.seed = seed, .holdups = true, .piles = true});
+    EXPECT_TRUE(result.violation.empty() || result.only_open_bugs)
+        << result.violation << "\nreplay with: simulate --verbose --holdups --piles --seed "
         << seed;
   }
 }

@@ -15,7 +15,7 @@ held "it was right"
 CRASH, HANG = "kill -SEGV $$", "exec sleep 600"
 
 
-def run_all(launcher, case=USUAL_CASE, is_open=False):
+def run_all(launcher, case=USUAL_CASE, is_open=False, options=()):
     """The status, and the closing line."""
     with tempfile.TemporaryDirectory() as name:
         cases, checkout = pathlib.Path(name, "project/tests/cases"), pathlib.Path(name, "checkout")
@@ -30,7 +30,8 @@ def run_all(launcher, case=USUAL_CASE, is_open=False):
         command.write_text(f"#!/bin/sh\n{launcher}\n")
         command.chmod(0o755)
         limit = ["--seconds", "1"] if launcher == HANG else []
-        ran = subprocess.run(["env", f"TMPDIR={name}", sys.executable, cases / "run-all", checkout, *limit], capture_output=True, text=True)
+        ran = subprocess.run(["env", f"TMPDIR={name}", sys.executable, cases / "run-all", checkout, *limit, *options],
+                             capture_output=True, text=True)
         return ran.returncode, ran.stdout.splitlines()[-1]
 
 
@@ -51,6 +52,15 @@ class RunAll(unittest.TestCase):
             for is_open in (False, True):
                 with self.subTest(launcher=launcher, is_open=is_open):
                     self.assertEqual(run_all(launcher, is_open=is_open), FAILED)
+
+    def test_a_report_of_a_sanitizer_fails_a_case_that_has_held(self):
+        reports = 'path=${ASAN_OPTIONS#log_path=}; echo "SUMMARY: AddressSanitizer: planted" > "${path%%:*}.1"; echo right'
+        self.assertEqual(run_all(reports), FAILED)
+        self.assertEqual(run_all(reports, options=["--only-reports"]), FAILED)
+
+    def test_a_lack_of_reports_does_not_pass_where_nothing_has_run(self):
+        self.assertEqual(run_all("echo right", options=["--only-reports"]), PASSED)
+        self.assertEqual(run_all(CRASH, options=["--only-reports"])[0], 1)
 
     def test_only_a_named_lack_is_a_skip(self):
         self.assertEqual(run_all("true", 'lacks "a tool"'), (0, "cases: 0 passed, 0 failed, 1 skipped"))

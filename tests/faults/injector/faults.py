@@ -10,6 +10,15 @@ import time
 from job import run, send_signal
 
 _table_numbers = itertools.count()
+# Seconds. The injector that oversleeps by more can't vouch for the times in its log.
+LONGEST_OVERSLEEP = 0.25
+
+
+def sleep_until(moment):
+    """Returns by how much it overslept."""
+    moment = max(moment, time.time())
+    time.sleep(max(0.0, moment - time.time()))
+    return time.time() - moment
 
 
 class Fault:
@@ -57,13 +66,13 @@ class Fault:
 
     def inject(self, when):
         when += self.delay
-        time.sleep(max(0.0, when - 0.3 - time.time()))
+        sleep_until(when - 0.3)
         self.prepare()
-        time.sleep(max(0.0, when - time.time()))
+        overslept = sleep_until(when)
         start = self.await_moment()
         self.begin()
         begun = time.time()
-        time.sleep(max(0.0, start + self.seconds - self.lead - begun))
+        overslept = max(overslept, sleep_until(start + self.seconds - self.lead))
         ending = time.time()
         self.end()
         ended = time.time()
@@ -75,6 +84,11 @@ class Fault:
             log.write(
                 f"{start:.4f} {until} {self.what} {' '.join(sides)} margin={margin:.4f}"
                 f" # {type(self).__name__}, {self.seconds} s\n"
+            )
+        if overslept > LONGEST_OVERSLEEP:
+            raise RuntimeError(
+                f"{self.job.folder}: the injector was starved for {overslept:.2f} s,"
+                " so this job proves nothing, either way"
             )
 
 
@@ -363,8 +377,8 @@ class ReplaceMachine(KillMachine):
         time.sleep(self.sleeps)
         if self.new_agent:
             send_signal(self.zombie.agents(), signal.SIGKILL)
-        send_signal(reversed(self.processes), signal.SIGCONT)
         woken = time.time()
+        send_signal(reversed(self.processes), signal.SIGCONT)
         time.sleep(self.HAUNTING)
         self.job.power_off(self.zombie)
         return [f"woken={woken:.4f}"]

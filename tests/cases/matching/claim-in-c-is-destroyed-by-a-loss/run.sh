@@ -5,7 +5,7 @@
 # Promise: docs/contract.md 1: "acknowledged messages from a lost peer are set aside. They become receivable again, in order, if that same
 #   incarnation resumes". orrery.h: "all that orrery.hpp offers".
 here=$(dirname "$(realpath "$0")") tree=$(realpath "$1")
-build=$tree/build/release work=$(mktemp -d)
+build=$tree/build/${CASE_PRESET:-release} work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work" && gcc "$here/case.c" -o case -I"$tree/include" -L"$build/lib" -lorrery -Wl,-rpath,"$build/lib" || { echo "cannot run: it does not compile"; exit 2; }
 outcome=$(timeout 90 "$build/bin/orrery" run --machines 2 --bind none -- ./case < /dev/null)

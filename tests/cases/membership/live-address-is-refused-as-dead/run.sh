@@ -8,7 +8,7 @@ cannot() { echo "cannot run: $1"; exit 2; }
 lacks() { echo "the host lacks: $1"; exit 77; }
 [ -n "${INSIDE:-}" ] || { unshare -npf true 2> /dev/null || lacks "root"; INSIDE=1 exec unshare -npf --mount-proc --kill-child "$0" "$@"; }
 here=$(dirname "$(realpath "$0")") tree=$(realpath "$1")
-build=$tree/build/release work=$(mktemp -d)
+build=$tree/build/${CASE_PRESET:-release} work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT  # What was started ends with this PID namespace.
 cd "$work" && mount -t tmpfs none /dev/shm || cannot "no scratch space"
 g++ -std=c++20 "$here/case.cpp" -o case -I"$tree/include" -L"$build/lib" -lorrery -Wl,-rpath,"$build/lib" || cannot "it does not compile"
