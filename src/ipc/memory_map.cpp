@@ -139,6 +139,13 @@ std::optional<bool> MemoryMap::ask(wire::Extent memory, Use use) const {
   return ask_for(memory, {bit_of(use)});
 }
 
+std::optional<std::uint64_t> MemoryMap::ask_for_first_mapping(wire::Extent memory, Use use) const {
+  Query query{.wanted_rights = bit_of(use), .address = memory.address};
+  if (::ioctl(file_.get(), query_request, &query) != 0)
+    return errno == ENOENT ? std::optional<std::uint64_t>{0} : std::nullopt;
+  return std::min(query.end - memory.address, memory.length);
+}
+
 std::optional<bool> MemoryMap::look_up(wire::Extent memory, Use use) const {
   return look_for(memory, {bit_of(use)});
 }

@@ -46,6 +46,9 @@ class MemoryMap {
   }
   /// The quick half of `allows`, which needs Linux 6.11.
   [[nodiscard]] std::optional<bool> ask(wire::Extent memory, Use use) const;
+  /// As quick: how much of it lies in its first mapping. That is 0 without the right to that use.
+  [[nodiscard]] std::optional<std::uint64_t> ask_for_first_mapping(wire::Extent memory,
+                                                                   Use use) const;
   /// The slow half, which reads the list as text.
   [[nodiscard]] std::optional<bool> look_up(wire::Extent memory, Use use) const;
   /// Whether `memory` still shows that file, to read and write, in either of those ways.

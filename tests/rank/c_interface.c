@@ -185,6 +185,14 @@ static void test_reductions(void) {
   int result = 0;
   FINISH(orrery_start_exclusive_scan(world, values, &result, 1, sum));
   CHECK(result == self);
+  // Rank 0 needs no buffer for a result, at any length, and with or without a segment.
+  static int terms[300000];
+  for (size_t round = 0; round < 60; ++round) {
+    const size_t count = (size_t[]){1, 5000, 300000}[round % 3];
+    terms[count - 1] = 1;
+    FINISH(orrery_start_exclusive_scan(world, terms, self == 0 ? NULL : terms, count, sum));
+    CHECK(terms[count - 1] == (self == 0 ? 1 : self));
+  }
   FINISH(orrery_start_scan(world, values, &result, 1, sum));
   CHECK(result == self + 1);
   FINISH(orrery_start_reduce(world, 0, values, self == 0 ? &result : NULL, 1, sum));

@@ -8,7 +8,7 @@
 
 **Why the checks missed it.** Bad buffers were unmapped or protected, but never too long for their file.
 
-**Fix.** The check also reads the buffer's last byte. Touching every page was rejected, since the start would then wait for all of them to come in. So a buffer that goes on into another mapping, after a file that is too short, is still not refused.
+**Fix.** The check also reads the buffer's last byte. Touching every page was rejected, since the start would then wait for all of them to come in. A buffer that goes on into another mapping [needed more](collective-crashes-on-a-short-file-amid-its-buffer.md).
 
 **Cost.** One load for each buffer. Not measured.
 

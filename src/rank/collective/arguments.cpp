@@ -37,6 +37,7 @@ class Checker {
   Refusal check(const Operator* combine) {
     if (const Refusal refusal = check_group()) return refusal;
     drop_what_only_the_root_gives();
+    if (does_without_result()) output_ = {};
     if (combine != nullptr) {
       if (const Refusal refusal = take_operator(*combine)) return refusal;
     }
@@ -49,14 +50,18 @@ class Checker {
 
  private:
   [[nodiscard]] bool is_root() const { return group_.self().value == call_.root; }
+  /// Rank 0 of an exclusive scan gets no result, so it need not name a buffer for one.
+  [[nodiscard]] bool does_without_result() const {
+    if (call_.kind == Kind::exclusive_scan)
+      return group_.self() == Rank{0} && output_.data() == nullptr;
+    return call_.kind == Kind::reduce && !is_root();
+  }
   [[nodiscard]] Use use_of_output() const {
     return call_.kind == Kind::broadcast && is_root() ? Use::read : Use::write;
   }
-  /// A collective's own copies have no guard, and the pages past a file's end have all the rights
-  /// of their mapping.
+  /// A collective's own copies have no guard.
   [[nodiscard]] bool is_good(ByteView buffer, Use use) const {
-    return buffer.empty() || (is_mapped(group_.session().memory_map(), buffer, use) &&
-                              is_usable(buffer.last(1), Use::read));
+    return is_backed(group_.session().memory_map(), buffer, use);
   }
 
   Refusal check_group() {
@@ -73,7 +78,7 @@ class Checker {
     if (call_.kind == Kind::scatter) {
       input_ = {};
       call_.input_parts = {};
-    } else if (call_.kind == Kind::gather || call_.kind == Kind::reduce) {
+    } else if (call_.kind == Kind::gather) {
       output_ = {};
       call_.output_parts = {};
     }
@@ -106,7 +111,7 @@ class Checker {
       case Kind::scan:
       case Kind::exclusive_scan:
         call_.length = input_.size();
-        return unless(output_.size() == call_.length || (call_.kind == Kind::reduce && !is_root()),
+        return unless(output_.size() == call_.length || does_without_result(),
                       "the result must be as long as the values");
       case Kind::gather:
       case Kind::allgather:

@@ -5,6 +5,8 @@ namespace {
 
 /// Up to this length, it is cheaper to touch each page than to ask the kernel about the range.
 constexpr std::size_t touching_limit = 2 * page_bytes;
+/// The same where asking locks the address space, which the agent's copies need too.
+constexpr std::size_t locking_limit = 256 * kibibyte;
 
 wire::Extent extent_of(ByteView bytes) {
   return {reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size()};
@@ -37,8 +39,7 @@ bool is_mapped(const ipc::MemoryMap& map, ByteView bytes, Use use) {
   }
   if (!is_plausible(bytes)) return false;
   if (const auto answer = map.ask(extent_of(bytes), use)) return *answer;
-  // The next way locks the address space, which the agent's copies need too.
-  if (bytes.size() <= 256 * kibibyte) return guarded_touch(bytes, use);
+  if (bytes.size() <= locking_limit) return guarded_touch(bytes, use);
   if (const auto answer = touch_each_mapping(bytes, use)) return *answer;
   if (const auto answer = map.look_up(extent_of(bytes), use)) {
     // An emulator's list is a copy from the time of its opening.
@@ -46,6 +47,23 @@ bool is_mapped(const ipc::MemoryMap& map, ByteView bytes, Use use) {
            ipc::MemoryMap::of_this_process().look_up(extent_of(bytes), use).value_or(false);
   }
   return guarded_touch(bytes.last(1), use);
+}
+
+/// A file's pages end once in each mapping, so the last byte there speaks for the rest.
+bool is_backed(const ipc::MemoryMap& map, ByteView bytes, Use use) {
+  if (bytes.size() <= touching_limit) return is_usable(bytes, use);
+  if (!is_plausible(bytes)) return false;
+  while (!bytes.empty()) {
+    auto length = map.ask_for_first_mapping(extent_of(bytes), use);
+    if (!length && bytes.size() > locking_limit) {
+      if (!guarded_touch(bytes.first(1), use)) return false;
+      length = ipc::bytes_in_first_mapping(extent_of(bytes));
+    }
+    if (!length) return guarded_touch(bytes, use);
+    if (*length == 0 || !guarded_touch(bytes.first(*length).last(1), Use::read)) return false;
+    bytes = bytes.subspan(*length);
+  }
+  return true;
 }
 
 }  // namespace orrery::rank

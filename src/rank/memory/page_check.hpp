@@ -23,5 +23,8 @@ inline bool is_usable(ByteView bytes, Use use) {
 
 /// For memory that is left to the agent, and may be far longer than what is used of it.
 bool is_mapped(const ipc::MemoryMap& map, ByteView bytes, Use use);
+/// The same for a plain buffer that is used whole, and without the guard. It also refuses pages
+/// past the end of a file, which have all the rights of their mapping.
+bool is_backed(const ipc::MemoryMap& map, ByteView bytes, Use use);
 
 }  // namespace orrery::rank
