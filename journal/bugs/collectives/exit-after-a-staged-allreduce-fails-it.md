@@ -1,4 +1,4 @@
-# An exit after an allreduce of 16 KB can fail it at the others
+# An exit after an allreduce of 16 KB could fail it at the others
 
 **How it showed.** What is left of exit-after-a-barrier-fails-it-at-the-others. An allreduce of 16 KB between machines counts as short. If its members exit as soon as it has succeeded there, it fails at some that are not the leaders of their machines.
 
@@ -8,9 +8,10 @@
 
 **Why the checks missed it.** The jobs that tried the first fix had 8 B or 160 KB.
 
-**Fix.** Only in part, so the case is open. Posting the receive of a receipt before its offer closed another gap, and changed nothing here. A collective now touches the pages of a receive of up to 64 KB, so that a waiting thread copies at once.
-That brought the failures from about one job in two to 2 in 2,280. The rest are presumably those in which the progress thread reads the message. The idea for them is to match a collective's messages for good, since a bad buffer breaks its group anyway.
+**Fix.** A collective's message is matched for good, since no other receive would get it, and a bad buffer breaks its group anyway. The news of the death then waits for the copy, as it does for a message of up to 8 KB.
 
-**Cost.** Up to 16 touches for such a receive. Not measured.
+Two earlier steps fell short. Posting the receive of a receipt before its offer closed another gap, and changed nothing here. Touching the pages of a receive of up to 64 KB brought the failures from about one job in two to 2 in 2,280, and is gone again.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** None.
+
+**Test.** The case of this name.

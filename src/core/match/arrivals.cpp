@@ -23,8 +23,9 @@ void Arrivals::arrive(const wire::Arrival& arrival, ByteView payload) {
   if (queues.stall) return false;
   const PoolIndex found = queues.posted.find(arrival.ticket.source, arrival.tag);
   if (found == no_index || queues.posted[found].mode != ReceiveMode::take) return false;
-  if (parts_.deliveries.copy(parts_.receives.take({&queues, found}), envelope_of(arrival),
-                             arrival.incarnation, payload) == Delivery::refused) {
+  if (parts_.deliveries.copy(parts_.receives.take({&queues, found}), queues.context,
+                             envelope_of(arrival), arrival.incarnation,
+                             payload) == Delivery::refused) {
     return false;
   }
   parts_.messages.pass(arrival, payload);
@@ -120,7 +121,7 @@ bool Arrivals::meet_receive(ContextQueues& queues, const wire::Arrival& arrival,
     } else {
       // For a pick, the release that follows the copy stands for the verdict.
       const Delivery outcome =
-          parts_.deliveries.copy(receive, envelope, arrival.incarnation, payload);
+          parts_.deliveries.copy(receive, queues.context, envelope, arrival.incarnation, payload);
       if (outcome == Delivery::refused) continue;
       if (outcome == Delivery::tentative) [[unlikely]] {
         SharedBytes& room = begin_stall(queues).unfilled;

@@ -16,6 +16,7 @@
 #include "core/match/context_queues.hpp"
 #include "core/match/hash_tables.hpp"
 #include "core/match/kept_messages.hpp"
+#include "wire/contexts.hpp"
 
 namespace orrery::core {
 
@@ -64,8 +65,8 @@ class Deliveries {
             Incarnation sender);
 
   /// For a payload that is in hand.
-  Delivery copy(const PostedReceive& receive, const Envelope& envelope, Incarnation sender,
-                ByteView payload);
+  Delivery copy(const PostedReceive& receive, Context context, const Envelope& envelope,
+                Incarnation sender, ByteView payload);
   Delivery fetch(const PostedReceive& receive, Context context, const Envelope& envelope,
                  Incarnation sender);
   /// Either of those for a kept message, which is released if it is taken.
@@ -98,8 +99,10 @@ class Deliveries {
     bool is_abandoned = false;
   };
 
-  static bool is_tentative(const Envelope& envelope) {
-    return !envelope.at_sender && envelope.length > wire::inline_limit;
+  /// No other receive would get a collective's message, and its sender may exit during the copy.
+  static bool is_tentative(Context context, const Envelope& envelope) {
+    return !envelope.at_sender && envelope.length > wire::inline_limit &&
+           context.value < wire::private_contexts;
   }
   Copy begin_copy(wire::CompletionReport& report, std::uint64_t room, const Envelope& envelope,
                   ByteView payload);
@@ -119,8 +122,8 @@ class Deliveries {
 
 // Every small message takes these three, so they are inline.
 
-inline Delivery Deliveries::copy(const PostedReceive& receive, const Envelope& envelope,
-                                 Incarnation sender, ByteView payload) {
+inline Delivery Deliveries::copy(const PostedReceive& receive, Context context,
+                                 const Envelope& envelope, Incarnation sender, ByteView payload) {
   wire::CompletionReport report = describe(receive, envelope, sender);
   const Copy outcome = begin_copy(report, receive.buffer.length, envelope, payload);
   if (outcome == Copy::bad_buffer) [[unlikely]] {
@@ -128,7 +131,9 @@ inline Delivery Deliveries::copy(const PostedReceive& receive, const Envelope& e
     return Delivery::refused;
   }
   if (outcome == Copy::done) conclude(report, envelope);
-  return outcome == Copy::pending && is_tentative(envelope) ? Delivery::tentative : Delivery::taken;
+  if (outcome == Copy::done || !is_tentative(context, envelope)) return Delivery::taken;
+  output_.host.note_tentative(report.request);
+  return Delivery::tentative;
 }
 
 inline void Deliveries::conclude(const wire::CompletionReport& report, const Envelope& envelope) {
@@ -153,7 +158,6 @@ inline Deliveries::Copy Deliveries::begin_copy(wire::CompletionReport& report, s
   const Copy outcome = length > 0 ? output_.host.copy_out(report, payload, length) : Copy::done;
   if (outcome == Copy::pending) [[unlikely]] {
     pending_[report.request.value] = {report, envelope, room};
-    if (is_tentative(envelope)) output_.host.note_tentative(report.request);
   }
   return outcome;
 }

@@ -1,7 +1,5 @@
 #include "rank/collective/request_slots.hpp"
 
-#include "rank/memory/page_check.hpp"
-
 namespace orrery::rank {
 namespace {
 
@@ -33,10 +31,6 @@ void RequestSlots::send(Slot slot, const collective::Envelope& envelope, ByteVie
 }
 
 void RequestSlots::receive(Slot slot, const collective::Envelope& envelope, ByteSpan buffer) {
-  // A copy into fresh pages is put off, and is given up if the sender has exited by then.
-  constexpr std::size_t longest_touched = 64 * kibibyte;
-  if (buffer.size() > wire::inline_limit && buffer.size() <= longest_touched)
-    is_usable(buffer, Use::write);
   requests_[slot] = group_.receive_step(Rank{envelope.peer},
                                         {tag_of(envelope.stream), collective::kind_mask}, buffer);
   may_go_on_alone_[slot] = false;
