@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/invariant.hpp"
 #include "core/collective/streaming_copy.hpp"
 
 namespace orrery::collective {
@@ -13,6 +14,7 @@ void Segment::begin_round(Signature signature) {
 
 /// The first line comes last. The readers poll it, and would take it back between two stores.
 void Segment::publish(std::size_t phase, ByteView bytes, std::uint64_t news_of_modes) {
+  ORRERY_INVARIANT(phase < phases && bytes.size() <= longest_publication);
   Region::Slot& slot = own_.slots[slot_of(phase)];
   const std::size_t front =
       std::min(bytes.size(), cache_line_bytes - offsetof(Region::Slot, bytes));
@@ -45,6 +47,7 @@ Segment::Obstacle Segment::meet(std::size_t phase) {
 
 Segment::Obstacle Segment::read(std::size_t member, std::size_t phase, std::size_t offset,
                                 ByteSpan target) {
+  ORRERY_INVARIANT(member < members_.size() && offset + target.size() <= longest_publication);
   const Member& writer = members_[member];
   awaited_ = {&writer, 1};
   awaited_phase_ = phase;

@@ -1,5 +1,7 @@
 #include "rank/collective/segment_table.hpp"
 
+#include "base/invariant.hpp"
+
 namespace orrery::rank {
 namespace {
 
@@ -28,7 +30,8 @@ std::shared_ptr<SegmentTable::Entry> SegmentTable::add(Key key, SendPool& pool) 
   }
   if (entries_.size() == limit) return nullptr;
   auto entry = std::make_shared<Entry>();
-  entries_.emplace(key, entry);
+  const bool is_new = entries_.emplace(key, entry).second;
+  ORRERY_INVARIANT(is_new);
   const ByteSpan block = pool.take_for_neighbours(sizeof(Region));
   if (block.empty()) {
     entries_.erase(key);
@@ -39,6 +42,7 @@ std::shared_ptr<SegmentTable::Entry> SegmentTable::add(Key key, SendPool& pool) 
 }
 
 void SegmentTable::remove(Key key, SendPool& pool) {
+  ORRERY_INVARIANT(entries_.contains(key));
   Region* region = entries_.extract(key).mapped()->region;
   region->stamp = 0;
   pool.give_back_from_neighbours(std::as_bytes(std::span{region, 1}));
