@@ -1,11 +1,14 @@
-# Soon after another rank's death, an exit after a barrier can fail it at the others
+# Soon after another rank's death, an exit after a barrier could fail it at the others
 
 **How it showed.** What is left of exit-after-a-barrier-fails-it-at-the-others. If any rank has died 400 to 800 ms before, even one outside the group, a member that exits after a successful barrier fails that at the others.
 
 **Found by.** The independent test of the fixes to collectives and atomics, by a model.
 
-**Likely cause.** Session::take_peer_report (src/rank/session/session_reports.cpp) keeps one grace for the whole endpoint. Any peer's death begins it, and no other can begin until 400 ms after its end.
+**Cause.** Session::take_peer_report (src/rank/session/session_reports.cpp) keeps one grace for the whole endpoint. Any peer's death begins it, and no other can begin until 400 ms after its end.
 
-**Fix.** None has been tried. The finder's idea: Give each collective its own grace, from the first death among its members. That bounds the delay of its error as well.
+**Fix.** Every death begins a grace, and a group counts its own from the death that has broken it. So a run of deaths delays no error of a running collective.
+The agent must still hear of broken groups in bounded time. They age in two batches, and each is told within 800 ms and a tick.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** In a run of deaths, the agent hears of a broken group up to 400 ms later than it did.
+
+**Test.** The case of this name.

@@ -8,7 +8,7 @@
 
 **Why the checks missed it.** It takes a partner that is held for over 3 s without being lost, just as its budget fills.
 
-**Fix.** The leave waits for them as long as their receiver lives. A partner that first waits for another message [hears that none will come](rank-that-returns-early-hangs-the-job-behind-a-buffered-send.md). The finder also proposed to fail the leave if such a step is lost, which has not been done.
+**Fix.** The leave waits for them as long as their receiver lives. A partner that first waits for another message [hears that none will come](rank-that-returns-early-hangs-the-job-behind-a-buffered-send.md). A step that is lost [fails the leave](leave-hides-the-loss-of-a-collectives-last-step.md).
 
 **Cost.** A leave can last as long as a debugger holds its partner.
 

@@ -100,6 +100,7 @@ void Collective::begin() {
   group_.session().progress();
   if (group_.queue().has_gap() && !group_.broken()) close_collectives(group_);
   failures_.notice_breakage();
+  if (failures_.is_watching() && memory_.segment() != nullptr) failures_.notice_farewell();
   if (!failures_.is_watching()) return;
   runner_.start(
       {invocation_.input.data(), invocation_.output.data(), invocation_.reducer, outgoing_, this});

@@ -39,6 +39,13 @@ void FailureHandler::notice_breakage() {
                                     : "another group of this context has failed");
 }
 
+void FailureHandler::notice_farewell() {
+  const auto value = group_.session().closure_of(group_.collective_context());
+  if (!value) return;
+  describe("a member had failed before this one entered");
+  hear(*value, group_.self());
+}
+
 /// Only receives hear a farewell, and a send that the envelope cap holds back may never end. So a
 /// member that waits for a send asks its own agent too.
 void FailureHandler::ask_now_and_then(Rank partner, bool is_sending) {

@@ -24,9 +24,11 @@ class FailureHandler {
  public:
   explicit FailureHandler(GroupState& group) : group_(group) {}
 
-  /// Whether nothing has gone wrong. The next four are called only then, and may change it.
+  /// Whether nothing has gone wrong. The next five are called only then, and may change it.
   [[nodiscard]] bool is_watching() const { return state_ == State::watching; }
   void notice_breakage();
+  /// For a collective that may post no receive, which would have heard it.
+  void notice_farewell();
   /// For a collective that waits for a message from or to `partner`.
   void ask_now_and_then(Rank partner, bool is_sending);
   void handle(const collective::Failure& failure);

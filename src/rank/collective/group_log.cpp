@@ -27,12 +27,27 @@ void GroupLog::note_loss(wire::PeerId peer, bool while_away) {
 void GroupLog::note_new_agent() {
   for (auto& [fingerprint, intact] : intact_) break_groups(intact, intact.self);
   intact_.clear();
+  end_grace();
   untold_.take_all_of(told_);
 }
 
 std::optional<Rank> GroupLog::culprit(wire::Fingerprint fingerprint, Context context) const {
-  const auto told = told_.find(fingerprint, context);
-  return told ? told : untold_.find(fingerprint, context);
+  for (const wire::BrokenGroups* groups : {&told_, &untold_, &ageing_, &fresh_}) {
+    if (const auto found = groups->find(fingerprint, context)) return found;
+  }
+  return std::nullopt;
+}
+
+void GroupLog::let_breaks_age(Instant now, Instant end) {
+  if (now < aged_at_) return;
+  untold_.take_all_of(ageing_);
+  ageing_.take_all_of(fresh_);
+  aged_at_ = end;
+}
+
+void GroupLog::end_grace() {
+  untold_.take_all_of(ageing_);
+  untold_.take_all_of(fresh_);
 }
 
 std::shared_ptr<CollectiveQueue> GroupLog::queue_of(wire::Fingerprint fingerprint,
@@ -66,7 +81,7 @@ GroupLog::Queues GroupLog::take_unused_queues(const wire::ClosedContexts& closed
 
 void GroupLog::break_groups(Intact& intact, Rank culprit) {
   intact.at_stake.blame(culprit);
-  untold_.take_all_of(intact.at_stake);
+  fresh_.take_all_of(intact.at_stake);
 }
 
 }  // namespace orrery::rank

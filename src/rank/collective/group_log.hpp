@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "base/time.hpp"
 #include "rank/collective/fresh_contexts.hpp"
 #include "rank/collective/segment_table.hpp"
 #include "rank/session/members.hpp"
@@ -58,7 +59,11 @@ class GroupLog {
     return std::exchange(retired_queues_, {});
   }
 
-  /// Broken groups of which the agent has yet to be told, or null.
+  /// The agent is told of a break only after its grace, which for all so far ends by `end`. They
+  /// age in two batches, so that later ones can't keep one back for over twice that time.
+  void let_breaks_age(Instant now, Instant end);
+  void end_grace();
+  /// Broken groups of which the agent is to be told now, or null.
   [[nodiscard]] const wire::BrokenGroups::Block* next_to_tell() const {
     return untold_.empty() ? nullptr : &untold_.front();
   }
@@ -76,6 +81,9 @@ class GroupLog {
 
   /// A fingerprint comes twice if this agent has a new name for a member, as after a rejoin.
   std::multimap<wire::Fingerprint, Intact> intact_;
+  wire::BrokenGroups fresh_;
+  wire::BrokenGroups ageing_;
+  Instant aged_at_;
   wire::BrokenGroups untold_;
   wire::BrokenGroups told_;
   std::set<Context> in_doubt_;

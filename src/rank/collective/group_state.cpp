@@ -441,7 +441,8 @@ bool GroupState::is_in_grace() {
   const Rank culprit = history_.broken_by.value_or(no_rank);
   const Session::Lock held = session_->lock();
   return !history_.heard && has(culprit) && session_->is_in_grace() &&
-         session_->peers().is_dead(members_.table.peer_of(culprit));
+         session_->peers().has_died_since(members_.table.peer_of(culprit),
+                                          Clock::now() - Session::grace_after_death);
 }
 
 bool GroupState::is_logged_as_broken() {

@@ -129,14 +129,17 @@ class GroupState {
     return history_.broken_by.has_value();
   }
 
- private:
   /// Tells a new agent of the members of all groups, the first time that one is used under it.
+  /// A task does not, as its thread may be waiting with the mutex held. Its post is then refused.
   void keep_current() {
     if (members_.epoch.load(std::memory_order_relaxed) != session_->epoch()) [[unlikely]] {
+      if (session_->is_advancing_a_task()) return;
       const std::lock_guard only_one(session_->membership_mutex());
       reintroduce();
     }
   }
+
+ private:
   /// For an operation in that context, which may be the collectives'.
   Intent intent_in(Context context, Operation operation, Rank peer) {
     return context.value >= private_contexts ? step_intent(operation, peer)

@@ -175,6 +175,7 @@ class AccessList final : public Task {
 
 Request start_accesses(const Group& group, AccessPlan plan) {
   const Intent intent{.operation = plan.operation};
+  Handles::group_state(group).keep_current();
   auto* list = new AccessList(group, std::move(plan));
   return Handles::request(Handles::group_state(group).session().start(*list, intent));
 }

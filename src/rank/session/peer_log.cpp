@@ -83,6 +83,7 @@ void PeerLog::record(PeerEvent event, bool black_hole, bool own_absence) {
   if (!lost) outage_ = now_ + 1;
   peer.standing = lost ? Standing::lost : Standing::returned;
   peer.serial = event.serial;
+  peer.heard_at = Clock::now();
   peer.black_hole = black_hole;
   peer.is_dead = lost && event.cause == Cause::peer_died;
   untaken_.emplace_hint(untaken_.end(), now_, event);
@@ -133,6 +134,10 @@ bool PeerLog::points_to_witness(std::size_t ranks, wire::PeerId culprit,
 bool PeerLog::is_dead(wire::PeerId peer) const {
   const auto found = peers_.find(peer.packed());
   return found != peers_.end() && found->second.is_dead;
+}
+
+bool PeerLog::has_died_since(wire::PeerId peer, Instant since) const {
+  return is_dead(peer) && peers_.find(peer.packed())->second.heard_at > since;
 }
 
 bool PeerLog::is_sound_since(wire::PeerId peer, Stamp since) const {

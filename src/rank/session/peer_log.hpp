@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/cursor_map.hpp"
+#include "base/time.hpp"
 #include "orrery/orrery.hpp"
 #include "rank/memory/node_reserve.hpp"
 #include "rank/session/members.hpp"
@@ -53,6 +54,8 @@ class PeerLog {
 
   /// Whether the latest news of the peer is that its process has ended.
   [[nodiscard]] bool is_dead(wire::PeerId peer) const;
+  /// Whether that news came after this time.
+  [[nodiscard]] bool has_died_since(wire::PeerId peer, Instant since) const;
   /// Whether it is in good standing, and has been ever since then.
   [[nodiscard]] bool is_sound_since(wire::PeerId peer, Stamp since) const;
   [[nodiscard]] Stamp now() const { return now_; }
@@ -91,6 +94,7 @@ class PeerLog {
     bool lost_while_away = false;
     bool is_dead = false;
     std::uint32_t serial = 0;  ///< Of the latest event.
+    Instant heard_at;          ///< The same.
     Stamp lost_at = 0;
     Stamp outage = 0;  ///< Of its latest loss.
     Stamp returned_at = 0;

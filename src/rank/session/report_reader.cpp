@@ -192,10 +192,13 @@ std::size_t ReportReader::read_directly(Caller caller, Instant now) {
 }
 
 void ReportReader::take_record(ByteView record) {
-  if (static_cast<wire::ReportKind>(record.front()) == wire::ReportKind::direct)
+  const auto kind = static_cast<wire::ReportKind>(record.front());
+  if (kind == wire::ReportKind::closed || kind == wire::ReportKind::interruption)
+    has_heard_of_closing_ = true;
+  if (kind == wire::ReportKind::direct)
     return direct_->apply(take<wire::DirectNotice>(record).value());
   if (wire::is_notice(record)) return pairs_->apply(record);
-  if (static_cast<wire::ReportKind>(record.front()) != wire::ReportKind::completion)
+  if (kind != wire::ReportKind::completion)
     return placer_.pass_on(take<wire::PeerReport>(record).value());
   const auto report = take<wire::CompletionReport>(record);
   ORRERY_INVARIANT(report && report->unplaced == record.size());
@@ -227,9 +230,13 @@ void ReportReader::publish_position() {
   polled_word_.store(placer_.has_unjudged_reports() ? &always : word, std::memory_order_release);
 }
 
+/// That walks every context under the lock, so it gets only a small share of the time.
 void ReportReader::list_messages() {
-  if (has_run_.exchange(false) && matcher_)
-    found_memory_for([&] { status_.list_messages(*matcher_); });
+  constexpr Duration rest_for_each_context = 5us;
+  if (Clock::now() < next_listing_ || !has_run_.exchange(false) || !matcher_) return;
+  found_memory_for([&] { status_.list_messages(*matcher_); });
+  next_listing_ =
+      Clock::now() + rest_for_each_context * std::ranges::distance(matcher_->contexts().all());
 }
 
 ReportReader::Copy ReportReader::copy_out(const wire::CompletionReport& report, ByteView payload,

@@ -100,6 +100,12 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
     return matcher_ && matcher_->has_heard(echo);
   }
 
+  /// Whether a notice may ever have closed a context. Any thread may ask.
+  [[nodiscard]] bool has_heard_of_closing() const { return has_heard_of_closing_.load(); }
+  [[nodiscard]] std::optional<std::uint64_t> closure_of(Context context) const {
+    return matcher_ ? matcher_->contexts().closure(context) : std::nullopt;
+  }
+
   /// Null without a matcher. Only `read` and `execute` may read the rings.
   core::PairRings* pairs() { return pairs_ ? &*pairs_ : nullptr; }
   // These two are as in RingTransfers.
@@ -205,7 +211,9 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   ReportSink& sink_;
   ipc::RingReader ring_;
   std::atomic<bool> traces_ = false;
+  std::atomic<bool> has_heard_of_closing_ = false;
   std::atomic<bool> has_run_ = false;
+  Instant next_listing_;
   Placer placer_;
   StatusWriter status_;
   std::optional<core::Matcher> matcher_;  ///< Without it, nothing is read.

@@ -243,6 +243,7 @@ Result<> Session::leave() {
   freed_without_the_lock = groups_.note_leave();
   progress_.finish_tasks(held);
   progress_.wake_sleepers();
+  if (left) left = steps_.outcome();
   leave_result_ = std::move(flushed ? left : flushed);
   return leave_result_;
 }
@@ -256,7 +257,7 @@ Result<> Session::finish_sending() {
   const Deadline usual_end(200ms);
   Result<> flushed = flush(usual_end, forever);
   // Other members may still need the last messages of a collective that has succeeded here.
-  const auto steps_have_ended = [&] { return unacknowledged_steps_ == 0; };
+  const auto steps_have_ended = [&] { return steps_.have_ended(); };
   if (flushed && wait_until(steps_have_ended, usual_end)) return flushed;
   // A receiver may be waiting for another message first, and must hear that none will come.
   notify(epoch(), wire::FlushCommand{.is_last = 1});

@@ -24,6 +24,7 @@
 #include "rank/session/attachment.hpp"
 #include "rank/session/background_work.hpp"
 #include "rank/session/buffered_sends.hpp"
+#include "rank/session/detached_steps.hpp"
 #include "rank/session/intent.hpp"
 #include "rank/session/peer_log.hpp"
 #include "rank/session/progress_thread.hpp"
@@ -206,8 +207,12 @@ class Session final : ReportSink, TaskSink {
   void note_digest(wire::PeerId peer, wire::Digest digest) { peers_.note_digest(peer, digest); }
   /// Under the lock.
   [[nodiscard]] bool is_in_grace() const { return Clock::now() < end_of_grace_; }
+  /// What the context was closed with, if another member's farewell or a loss has closed it here.
+  std::optional<std::uint64_t> closure_of(Context context);
   /// Changes whenever `peers`, `closed_contexts` or the epoch does.
   [[nodiscard]] std::uint64_t disturbances() const { return disturbances_.load(); }
+  /// Whether the calling thread is taking the steps of a task.
+  [[nodiscard]] bool is_advancing_a_task() const { return tasks_.is_advancing(); }
   /// Held, and before the lock, while any group's members change.
   std::mutex& membership_mutex() { return membership_mutex_; }
   Enrolled& enrolled() { return enrolled_; }
@@ -327,6 +332,8 @@ class Session final : ReportSink, TaskSink {
   void take_back_cookie(RequestState& request);
   /// False if the command ring has filled up.
   bool tell_of_broken_groups();
+  /// The same, but only for those whose grace is over.
+  bool tell_of_old_breaks();
 
   /// False if the send has to be posted instead. It may put the lock down meanwhile.
   bool put_into_ring(Lock& held, const Intent& intent, wire::SendCommand& command, ByteView data);
@@ -362,7 +369,7 @@ class Session final : ReportSink, TaskSink {
   std::size_t handle_count_ = 0;
   const RequestState* being_posted_ = nullptr;  ///< Nobody can be waiting for it yet.
   std::atomic<std::size_t> awaited_by_leave_ = 0;
-  std::atomic<std::size_t> unacknowledged_steps_ = 0;
+  DetachedSteps steps_;
   bool disowned_ = false;
 
   // What waiting threads poll, apart from what every post writes.

@@ -152,7 +152,7 @@ void Session::detach(RequestState& request, Owner heir) {
   }
   request.owner = heir;
   if (heir == Owner::leave && !request.finished()) ++awaited_by_leave_;
-  if (heir == Owner::step && !request.finished()) ++unacknowledged_steps_;
+  if (heir == Owner::step && !request.finished()) steps_.add(request);
   if (request.finished()) release(request);
   --handle_count_;
   if (disowned_) unlock_or_destroy(std::move(held));
@@ -180,6 +180,7 @@ void Session::acknowledge(const PeerEvent& event, bool give_up) {
   if (peers_.acknowledge(event)) {
     if (command.peer == attachment_.reply.self) sent_in_vain_ = false;
     buffered_.note_recovery(event.peer);
+    steps_.note_recovery(command.peer);
   }
   write(command);
 }
@@ -196,6 +197,11 @@ void Session::close_context(Context context, std::uint64_t value) {
 }
 
 bool Session::tell_of_broken_groups() {
+  groups_.end_grace();
+  return tell_of_old_breaks();
+}
+
+bool Session::tell_of_old_breaks() {
   while (const auto* block = groups_.next_to_tell()) {
     if (!commands_.has_room(sizeof(wire::BreakGroupsCommand))) return false;
     write(wire::BreakGroupsCommand{.fingerprint = block->fingerprint.value,

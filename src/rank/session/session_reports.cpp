@@ -36,7 +36,11 @@ bool Session::try_to_tend() {
   }
   reports_.list_messages();
   // The agent would refuse the last messages of the collectives that may still finish.
-  if (is_in_grace() && !tasks_.empty()) return copy == 0;
+  if (is_in_grace() && !tasks_.empty()) {
+    groups_.let_breaks_age(Clock::now(), end_of_grace_);
+    tell_of_old_breaks();
+    return copy == 0;
+  }
   const bool told = tell_of_broken_groups();
   if (told) disturbances_told_ = disturbances();
   return told && copy == 0;
@@ -72,6 +76,8 @@ void Session::take_completion(const wire::CompletionReport& report) {
     has_sent_ |= request.operation == Operation::send;
     if (request.operation == Operation::group && !is_rank(report.peer))
       peers_.acquaint(report.peer, report.incarnation);
+  } else if (request.owner == Owner::step) {
+    steps_.note_failure(request, report.peer, cause);
   }
   const auto sighting = wire::Sighting::in(report);
   if (sighting && request.operation == Operation::receive)
@@ -104,10 +110,10 @@ void Session::take_peer_report(const wire::PeerReport& report) {
                 report.black_hole != 0, report.own_absence != 0);
   // A return implies a loss, even if none was reported.
   groups_.note_loss(report.peer, peers_.was_lost_while_away(report.peer));
-  // Only a first death begins the grace, so that a run of them delays no error for longer.
+  // Each group counts from the first death among its own members, so a run of them delays no error.
   if (!peers_.is_dead(report.peer)) {
     end_of_grace_ = std::min(end_of_grace_, Clock::now());
-  } else if (!tasks_.empty() && Clock::now() >= end_of_grace_ + grace_after_death) {
+  } else if (!tasks_.empty()) {
     end_of_grace_ = Clock::now() + grace_after_death;
   }
   has_events_ = true;
@@ -141,7 +147,7 @@ void Session::finish(RequestState& request, Cause cause) {
       buffered_.note_finished(request);
       return release(request);
     case Owner::leave: --awaited_by_leave_; return release(request);
-    case Owner::step: --unacknowledged_steps_; return release(request);
+    case Owner::step: steps_.note_finished(); return release(request);
     case Owner::nobody: return release(request);
   }
 }

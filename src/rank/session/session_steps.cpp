@@ -8,6 +8,12 @@ bool Session::may_outlast_death(const Intent& step) const {
          peers_.is_sound_since(step.members->table.peer_of(step.peer), step.group_made_at);
 }
 
+std::optional<std::uint64_t> Session::closure_of(Context context) {
+  if (!reports_.has_heard_of_closing()) return std::nullopt;
+  const Lock held(lock_);
+  return reports_.closure_of(context);
+}
+
 bool Session::shares_pool_with(const Intent& intent) {
   const Lock held(lock_);
   return reports_.pairs() != nullptr && is_current(*intent.members) &&

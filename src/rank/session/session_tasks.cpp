@@ -37,6 +37,7 @@ void Session::take_ending(wire::RequestId id, const Task::Ending& ending) {
   request.matched = ending.matched;
   request.detail = ending.detail;
   tasks_.task_of(id).holds_.clear(arena_);
+  if (ending.cause == Cause::group_broken) steps_.note_failed_collective();
   finish(request, ending.cause);
 }
 
