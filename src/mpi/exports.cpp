@@ -60,7 +60,7 @@ class Rewriting {
     if (original != nullptr) exports_.push_back(item);
   }
 
-  /// A function has two symbols, and the second is found only once the first has been changed.
+  /// A function has several symbols, and each is found only once the one before has been changed.
   bool run() {
     while (!has_failed_ && find_symbols()) for_each_library<&Rewriting::change_symbols>();
     for_each_library<&Rewriting::change_uses>();
@@ -101,17 +101,21 @@ class Rewriting {
       const Linkage linkage(library.dlpi_addr,
                             reinterpret_cast<ElfW(Dyn)*>(library.dlpi_addr + segment.p_vaddr));
       for (const auto uses : {linkage.calls(), linkage.other_uses()}) {
-        for (const Linkage::Relocation& use : uses)
-          change_use(linkage.name_of(use), linkage.place_of(use), library);
+        for (const Linkage::Relocation& use : uses) {
+          if (linkage.may_be_function(use))
+            change_use(linkage.name_of(use), linkage.place_of(use), library);
+        }
       }
     }
   }
 
   void change_use(std::string_view name, void* place, const dl_phdr_info& library) {
-    if (!name.starts_with("MPI") && !name.starts_with("PMPI")) return;
+    const std::string_view prefix = name.substr(0, 4);
+    const bool is_of_mpi = prefix.find("MPI") != std::string_view::npos ||
+                           prefix.find("mpi") != std::string_view::npos;
+    if (!is_of_mpi) return;
     for (const Export& item : exports_) {
-      if (std::string_view(item.name).ends_with(name) &&
-          std::memcmp(place, item.original, sizeof(Address)) == 0)
+      if (std::memcmp(place, item.original, sizeof(Address)) == 0)
         has_failed_ |= !store(reinterpret_cast<Address>(item.wrapper), place, library);
     }
   }
@@ -123,8 +127,9 @@ class Rewriting {
 
 }  // namespace
 
-bool wrap_exports(std::initializer_list<Export> exports) {
-  void* libmpi = ::dlopen(library_around(within_libmpi())->l_name, RTLD_LAZY | RTLD_NOLOAD);
+bool wrap_exports(std::initializer_list<Export> exports, const char* library) {
+  if (library == nullptr) library = library_around(within_libmpi())->l_name;
+  void* libmpi = ::dlopen(library, RTLD_LAZY | RTLD_NOLOAD);
   if (libmpi == nullptr) return false;
   Rewriting rewriting;
   for (const Export& item : exports) rewriting.add(item, libmpi);

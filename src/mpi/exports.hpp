@@ -16,8 +16,9 @@ struct Export {
   void** original;
 };
 
-/// Returns whether that worked. It is never undone, and this library is never unloaded.
-bool wrap_exports(std::initializer_list<Export> exports);
+/// Returns whether that worked. It is never undone, and this library is never unloaded. The
+/// functions are those of libmpi, or else of the library that is named.
+bool wrap_exports(std::initializer_list<Export> exports, const char* library = nullptr);
 
 /// Gives `around` the original function and the arguments of each call.
 template <auto function, auto around>

@@ -32,6 +32,10 @@ class Linkage {
   [[nodiscard]] std::string_view name_of(const Relocation& use) const {
     return names_ + symbols_[ELF64_R_SYM(use.r_info)].st_name;
   }
+  [[nodiscard]] bool may_be_function(const Relocation& use) const {
+    const int type = ELF64_ST_TYPE(symbols_[ELF64_R_SYM(use.r_info)].st_info);
+    return type == STT_FUNC || type == STT_NOTYPE;
+  }
 
  private:
   /// The dynamic linker has already relocated the values that are addresses.

@@ -5,12 +5,19 @@
 #include <cstdint>
 #include <random>
 
+#include "base/invariant.hpp"
 #include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi {
 
 inline bool is_number(std::uint32_t number) {
   return number < mca_pml.pml_max_contextid;
+}
+
+/// Takes any result of `reserve_number`.
+inline void release_number(std::uint32_t number) {
+  if (!is_number(number)) return;
+  opal_pointer_array_set_item(&ompi_mpi_communicators, static_cast<int>(number), nullptr);
 }
 
 /// Reserves the first free number from `least` on that suits the new communicator. As in Open MPI,
@@ -20,17 +27,13 @@ inline std::uint32_t reserve_number(MPI_Comm made, MPI_Comm parent, std::uint32_
   for (const std::uint32_t first = least; is_number(least); ++least) {
     if (messenger != nullptr && (least == first || least % pml::numbers_per_context == 0))
       least = messenger->first_fit_number(made, least);
-    if (is_number(least) && opal_pointer_array_test_and_set_item(&ompi_mpi_communicators,
-                                                                 static_cast<int>(least), parent))
-      break;
+    if (!is_number(least) || !opal_pointer_array_test_and_set_item(&ompi_mpi_communicators,
+                                                                   static_cast<int>(least), parent))
+      continue;
+    if (messenger == nullptr || !messenger->would_share_collectives(made, least)) break;
+    release_number(least);
   }
   return least;
-}
-
-/// Takes any result of `reserve_number`.
-inline void release_number(std::uint32_t number) {
-  if (!is_number(number)) return;
-  opal_pointer_array_set_item(&ompi_mpi_communicators, static_cast<int>(number), nullptr);
 }
 
 /// Where the members go on after they have reserved different numbers. Two makings that have each
@@ -86,6 +89,7 @@ inline void store_number(MPI_Comm comm, std::uint32_t number) {
 }
 
 inline void assign_number(MPI_Comm made, std::uint32_t reserved) {
+  ORRERY_INVARIANT(is_number(reserved));
   store_number(made, reserved);
   opal_pointer_array_set_item(&ompi_mpi_communicators, static_cast<int>(reserved), made);
 }

@@ -205,6 +205,18 @@ void broadcast(Schedule& schedule, void* buffer, int count, MPI_Datatype type, i
   }
 }
 
+/// By dissemination.
+void barrier_within_group(Schedule& schedule) {
+  const Channel channel = schedule.reserve_channel(schedule.comm());
+  const int size = peer_count(channel.comm);
+  const int rank = channel.comm->c_my_rank;
+  for (int distance = 1; distance < size; distance *= 2) {
+    schedule.send({}, (rank + distance) % size, channel);
+    schedule.receive({}, (rank + size - distance) % size, channel);
+    schedule.wait();
+  }
+}
+
 /// Each group's leader hears from all of the other group, and then tells its own.
 void barrier_between_groups(Schedule& schedule) {
   MPI_Comm comm = schedule.comm();

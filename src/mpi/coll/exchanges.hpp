@@ -16,6 +16,7 @@ void alltoall(Schedule& schedule, const Layout& out, const Layout& in);
 void exchange_with_neighbours(Schedule& schedule, const Layout& out, const Layout& in);
 void broadcast(Schedule& schedule, void* buffer, int count, MPI_Datatype type, int root);
 void barrier_between_groups(Schedule& schedule);
+void barrier_within_group(Schedule& schedule);
 
 /// A binomial tree within one group.
 void broadcast_by_tree(Schedule& schedule, const Block& data, int root, Channel channel);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "base/invariant.hpp"
 #include "mpi/coll/module.hpp"
 #include "mpi/pml/calls.hpp"
 #include "mpi/pml/waiter.hpp"
@@ -114,6 +115,7 @@ void Schedule::reduce(const Block& left, const Block& right, MPI_Op op) {
 }
 
 void Schedule::run(std::function<Request(const Group&)> start) {
+  ORRERY_INVARIANT(!start_);
   start_ = std::move(start);
   if (mode_ == Mode::persistent) move_to_own_group();
   add({.kind = Step::Kind::run});
@@ -156,6 +158,7 @@ void Schedule::retain(void* object) {
 }
 
 void Schedule::rewind() {
+  ORRERY_INVARIANT(mode_ != Mode::blocking);
   next_ = 0;
   error_ = MPI_SUCCESS;
   note(lasting_error_);

@@ -14,11 +14,14 @@ namespace orrery::mpi::coll {
 namespace {
 
 /// A predefined operator takes only predefined datatypes, which Open MPI's reductions get right.
+/// Its persistent collectives never end, though, if Orrery refuses their first message for a loss.
 template <auto entry, auto own, typename... Arguments>
 int choose_by_operator(Arguments... arguments) {
   MPI_Op op = std::get<MPI_Op>(std::tuple(arguments...));
-  return orrery_is_predefined_operator(op) ? call_inherited<entry>(arguments...)
-                                           : own(arguments...);
+  const bool may_hang =
+      (std::is_same_v<Arguments, MPI_Info> || ...) && pml::Messenger::instance != nullptr;
+  return orrery_is_predefined_operator(op) && !may_hang ? call_inherited<entry>(arguments...)
+                                                        : own(arguments...);
 }
 
 template <auto entry, auto own>
@@ -64,6 +67,8 @@ void share_reductions(Table& table) {
 void mend_within_group(Table& table) {
   table.coll_ibarrier = call_inherited<&Table::coll_ibarrier>;
   table.coll_barrier_init = call_inherited<&Table::coll_barrier_init>;
+  if (pml::Messenger::instance != nullptr)
+    table.coll_barrier_init = Entries<barrier_within_group>::persistent;
   ORRERY_SHARE(scan);
   ORRERY_SHARE(exscan);
   ORRERY_TAKE_ALL(neighbor_allgather, Plain::neighbor_allgather);

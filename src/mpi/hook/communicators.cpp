@@ -14,6 +14,7 @@ namespace {
 decltype(ompi_comm_free)* own_free = nullptr;
 decltype(ompi_comm_idup)* own_duplicate = nullptr;
 decltype(ompi_comm_create)* own_create = nullptr;
+decltype(ompi_comm_split_type)* own_split_by_type = nullptr;
 decltype(ompi_comm_set)* own_set = nullptr;
 
 /// Some intercommunicators have an extra reference for the sake of MPI_Finalize. To drop it, Open
@@ -45,6 +46,25 @@ int create(MPI_Comm parent, MPI_Group group, MPI_Comm* result) {
   return ompi_comm_split(parent, rank == MPI_UNDEFINED ? MPI_UNDEFINED : 0, rank, result, false);
 }
 
+/// On an intercommunicator, Open MPI's would crash. So the union of the groups is split, and each
+/// part's first member gives it a colour.
+int split_by_type(MPI_Comm parent, int type, int key, opal_info_t* hints, MPI_Comm* result) {
+  if (OMPI_COMM_IS_INTRA(parent)) return own_split_by_type(parent, type, key, hints, result);
+  MPI_Comm whole = MPI_COMM_NULL;
+  MPI_Comm part = *result = MPI_COMM_NULL;
+  int error = PMPI_Intercomm_merge(parent, 0, &whole);
+  if (error == MPI_SUCCESS) error = own_split_by_type(whole, type, 0, hints, &part);
+  if (error != MPI_SUCCESS) return error;
+  int colour = MPI_UNDEFINED;
+  if (part != MPI_COMM_NULL) {
+    const int first = 0;
+    ompi_group_translate_ranks(part->c_local_group, 1, &first, whole->c_local_group, &colour);
+    ompi_comm_free(&part);
+  }
+  ompi_comm_free(&whole);
+  return ompi_comm_split(parent, colour, key, result, false);
+}
+
 template <typename... Arguments>
 int set_up(MPI_Comm* made, MPI_Comm parent, Arguments... arguments) {
   const std::tuple all(arguments...);
@@ -71,6 +91,7 @@ int create_from_group(MPI_Comm parent, MPI_Group group, int tag, MPI_Comm* resul
 bool mend_communicators() {
   return interpose(within_libmpi(), "ompi_comm_free", free_communicator, own_free) &&
          interpose(within_libmpi(), "ompi_comm_create", create, own_create) &&
+         interpose(within_libmpi(), "ompi_comm_split_type", split_by_type, own_split_by_type) &&
          interpose<decltype(ompi_comm_set)>(within_libmpi(), "ompi_comm_set", set_up, own_set) &&
          mend_numbering() && interpose(within_libmpi(), "ompi_comm_idup", duplicate, own_duplicate);
 }

@@ -13,6 +13,7 @@
 #include "mpi/interposition.hpp"
 #include "mpi/io/refusals.hpp"
 #include "mpi/open_mpi.hpp"
+#include "mpi/pml/fortran_waits.hpp"
 #include "mpi/pml/topologies.hpp"
 #include "mpi/version.hpp"
 
@@ -31,7 +32,8 @@ void mend_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*prov
   mend_external32();
   mend_waiting();
   const bool sees_all_calls =
-      pml::Messenger::instance == nullptr || (coll::watch_unseen_calls() && io::watch_refusals());
+      pml::Messenger::instance == nullptr ||
+      (coll::watch_unseen_calls() && io::watch_refusals() && pml::mend_fortran_waits());
   if (sees_all_calls && mend_datatypes() && mend_communicators() && mend_ob1() &&
       pml::mend_mappings())
     return;

@@ -86,6 +86,33 @@ int run(const Call& call, MPI_Status* status) {
   return finish(&transfer, status);
 }
 
+/// Returns false as soon as the receive of the same MPI_Sendrecv has failed for a loss.
+bool wait_beside_receive(Transfer& sending) {
+  std::optional<MPI_Request> other_half;
+  for (Waiter waiter; !has_ended(&sending); waiter.wait_for(&sending)) {
+    if (!Messenger::instance->has_failed_any()) continue;
+    if (!other_half) other_half = repairs.find_other_half();
+    MPI_Request receive = *other_half;
+    if (receive != nullptr && has_ended(receive) && receive->req_status.MPI_ERROR == error_of_loss)
+      return false;
+  }
+  return true;
+}
+
+/// MPI_Sendrecv must not wait for a busy receiver to report a loss. That rank may count on the
+/// message all the same, so one that can be taken back goes on from a copy.
+int run_send(const Call& call) {
+  if (!repairs.may_be_in_sendrecv() || is_collective(call.tag) || call.kind != Kind::send)
+    return run(call, MPI_STATUS_IGNORE);
+  Transfer& transfer = make(call, false);
+  Messenger::instance->start(transfer);
+  if (!wait_beside_receive(transfer)) Messenger::instance->cancel(transfer);
+  MPI_Status status{};
+  const int error = finish(&transfer, &status);
+  if (status._cancelled == 0) return error;
+  return Messenger::instance->send_copy(call) ? MPI_SUCCESS : run(call, MPI_STATUS_IGNORE);
+}
+
 }  // namespace
 
 int finish(MPI_Request request, MPI_Status* status) {
@@ -100,8 +127,7 @@ int finish(MPI_Request request, MPI_Status* status) {
 int send(const void* buffer, std::size_t count, MPI_Datatype type, int to, int tag, SendMode mode,
          MPI_Comm comm) {
   const Call call{kind_of(mode), buffer, count, type, to, tag, comm};
-  const int error =
-      Messenger::instance->try_to_send_at_once(call) ? MPI_SUCCESS : run(call, MPI_STATUS_IGNORE);
+  const int error = Messenger::instance->try_to_send_at_once(call) ? MPI_SUCCESS : run_send(call);
   if (MPI_Request forgotten = repairs.after_send(error)) {
     cancel(forgotten, 1);
     finish(forgotten, MPI_STATUS_IGNORE);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/invariant.hpp"
 #include "wire/mpi_contexts.hpp"
 
 namespace orrery::mpi::pml {
@@ -74,6 +75,13 @@ Tenancy tenancy_of(MPI_Comm comm, std::uint32_t number) {
   return {context_for(members, number), hash_of(members, 0)};
 }
 
+Context next_collective_context(MPI_Comm comm, std::uint32_t number,
+                                const Generations& generations) {
+  const std::vector<Rank> members = members_of(comm);
+  return wire::mpi_collective_context(static_cast<std::uint32_t>(hash_of(members, 0)), number,
+                                      generations.peek(hash_of(members, number)));
+}
+
 std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& peers,
                                                    Generations& generations) {
   std::unique_ptr<Communicator> made(new Communicator);
@@ -82,6 +90,7 @@ std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& p
   made->others_ = made->named_.size() - std::ranges::count(made->named_, peers.world().rank());
   made->members_ = members_of(comm);
   if (made->members_.front() == no_rank) return nullptr;
+  const Context for_collectives = next_collective_context(comm, made->number_, generations);
   made->generation_ = generations.next(hash_of(made->members_, made->number_));
   made->identity_ = hash_of(made->members_, std::uint64_t{made->generation_} << 32 | made->number_);
 
@@ -89,21 +98,20 @@ std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& p
   if (!group) return nullptr;
   made->group_ = std::move(*group);
   made->tenancy_ = {made->group_.context(), hash_of(made->members_, 0)};
-  group = made->group_.with_context(wire::mpi_collective_context(
-      static_cast<std::uint32_t>(hash_of(made->members_, 0)), made->number_, made->generation_));
+  group = made->group_.with_context(for_collectives);
   if (!group) return nullptr;
   made->group_for_collectives_ = std::move(*group);
   made->review(peers);
   return made;
 }
 
-/// This endpoint has no other use for the contexts below 2^30. Those of communicators with the same
-/// members differ by the number, and by the generation as far as there are bits for it.
+/// This endpoint has no other use for the contexts below 2^30. Each context for collectives has its
+/// own share of those.
 Context Communicator::take_spare_context() {
-  constexpr std::uint32_t range = 1U << 30;
-  constexpr std::uint32_t generations = (range >> 16) / spare_contexts;
-  const std::uint32_t place = (number_ * generations + generation_ % generations) * spare_contexts;
-  return {static_cast<std::uint32_t>(hash_of(members_, 0) + place + contexts_taken_++) % range};
+  static_assert(wire::mpi_context_count * spare_contexts == 1U << 30);
+  ORRERY_INVARIANT(has_spare_context());
+  const std::uint32_t share = group_for_collectives_.context().value - wire::first_mpi_context;
+  return {share * spare_contexts + contexts_taken_++};
 }
 
 Tag Communicator::tag_for(int tag) const {

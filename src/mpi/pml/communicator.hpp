@@ -64,6 +64,9 @@ inline constexpr std::uint32_t numbers_per_context = 4096;
 /// for a loss in the other.
 using Tenancy = std::pair<Context, std::uint64_t>;
 Tenancy tenancy_of(MPI_Comm comm, std::uint32_t number);
+/// What a new communicator would get with that number.
+Context next_collective_context(MPI_Comm comm, std::uint32_t number,
+                                const Generations& generations);
 
 /// As `Communicator::discard_messages`, once the communicator is gone.
 void discard_messages(Mailbox mailbox, Peers& peers);

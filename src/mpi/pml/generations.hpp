@@ -16,6 +16,10 @@ class Generations {
   /// `fork_guard` is a hash of the number and the members. The count may wrap, since each
   /// generation drops what is left of all the earlier ones.
   std::uint16_t next(std::uint64_t fork_guard) { return counts_[fork_guard]++; }
+  [[nodiscard]] std::uint16_t peek(std::uint64_t fork_guard) const {
+    const auto found = counts_.find(fork_guard);
+    return found != counts_.end() ? found->second : 0;
+  }
 
   /// Keeps Open MPI from giving out the number of a communicator that it is destroying.
   static void retire_number(MPI_Comm comm);

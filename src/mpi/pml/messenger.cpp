@@ -15,6 +15,15 @@ constexpr std::size_t most_transfers = wire::request_limit - 4096;
 /// After so many posts without a look at the transfers that have finished, a post takes one.
 constexpr std::size_t most_unannounced = 1024;
 
+/// The caller holds it, and the program has no request for it.
+Transfer* make_carrier(const Call& call) {
+  auto* carrier = new Transfer(call, false);
+  carrier->activate();
+  carrier->hold();
+  carrier->disown();
+  return carrier;
+}
+
 std::int64_t half_seconds_in(timespec time) {
   return 2 * time.tv_sec + (time.tv_nsec >= std::nano::den / 2 ? 1 : 0);
 }
@@ -74,7 +83,9 @@ bool Messenger::add(MPI_Comm comm) {
     Communicator::of(comm->c_local_comm)->share_fate_of(*made, *peers_);
   }
   comm->c_pml_comm = reinterpret_cast<mca_pml_comm_t*>(made.get());
+  ORRERY_INVARIANT(!communicators_.contains(comm));
   tenancies_.insert(made->tenancy());
+  collective_contexts_.take(made->group_for_collectives().context());
   communicators_[comm] = std::move(made);
   return true;
 }
@@ -87,6 +98,7 @@ void Messenger::remove(MPI_Comm comm) {
   home.discard_messages(*peers_);
   freed_.insert(home.mailbox());
   tenancies_.extract(home.tenancy());
+  collective_contexts_.give_back(home.group_for_collectives().context(), home.broken());
   // The context of broken collectives stays closed, and would come round again with the number.
   if (home.broken() ||
       home.failures_after_making.value_or(failures_) != home.failures_before_making) {
@@ -109,6 +121,11 @@ std::uint32_t Messenger::first_fit_number(MPI_Comm made, std::uint32_t least) {
     if (tenant == tenancies_.end() || tenant->first != wanted.first || *tenant == wanted)
       return least;
   }
+}
+
+bool Messenger::would_share_collectives(MPI_Comm made, std::uint32_t number) {
+  const Visit visit(*this);
+  return collective_contexts_.is_taken(next_collective_context(made, number, generations_));
 }
 
 bool Messenger::try_to_send_at_once(const Call& call) {
@@ -154,10 +171,7 @@ void Messenger::start_collective(Transfer& transfer,
 /// the error of the program's own request.
 void Messenger::start_carrier(Transfer& transfer) {
   const Call& call = transfer.call();
-  auto* carrier = new Transfer(call, false);
-  carrier->activate();
-  carrier->hold();
-  carrier->disown();
+  Transfer* carrier = make_carrier(call);
   if (would_fail(call.comm, call.peer, call.tag)) {
     transfer.req_status.MPI_ERROR = error_of_loss;
   } else if (!carrier->prepare() || post(*carrier) == Transfer::Posted::ended) {
@@ -165,6 +179,14 @@ void Messenger::start_carrier(Transfer& transfer) {
   }
   carrier->let_go();
   transfer.complete();
+}
+
+bool Messenger::send_copy(const Call& call) {
+  Transfer* carrier = make_carrier(call);
+  const bool is_posted = carrier->prepare_copy() && (post(*carrier) != Transfer::Posted::ended ||
+                                                     carrier->req_status.MPI_ERROR == MPI_SUCCESS);
+  carrier->let_go();
+  return is_posted;
 }
 
 Transfer::Posted Messenger::post(Transfer& transfer) {
@@ -270,6 +292,7 @@ bool Messenger::enter_collective(MPI_Comm comm, bool may_wait, bool is_landmark)
 bool Messenger::may_release(MPI_Comm comm, std::uint64_t held_call) {
   const Visit visit(*this);
   const Communicator& home = *Communicator::of(comm);
+  ORRERY_INVARIANT(home.released_calls <= held_call && held_call < home.held_calls);
   return home.released_calls == held_call && (home.broken() || !home.skipped_calls.is_in_doubt());
 }
 
@@ -356,7 +379,9 @@ bool Messenger::is_from_lost_rank(MPI_Comm comm, const Completion& message) {
 
 Claim Messenger::take_back(MPI_Comm comm, const Claim* claim) {
   const Visit visit(*this);
-  return std::move(*Communicator::of(comm)->claims.extract(claim).mapped());
+  const auto kept = Communicator::of(comm)->claims.extract(claim);
+  ORRERY_INVARIANT(!kept.empty());
+  return std::move(*kept.mapped());
 }
 
 std::vector<Rank> Messenger::lost_ranks() {
@@ -481,6 +506,7 @@ void Messenger::take_news() {
     home->forks.hear(fork);
     compare_forks(*home);
   }
+  if (news.losses || !news.revocations.empty()) collective_contexts_.note_failure();
   if (!news.losses) return;
   loss_message_.add(peers_->blamed_ranks());
   for (const auto& [comm, communicator] : communicators_) communicator->review(*peers_);
@@ -591,6 +617,7 @@ void Messenger::strike_off(Transfer& transfer) {
   if (!under_way_.contains(transfer)) return;
   under_way_.remove(transfer);
   if (is_of_schedule(transfer.call().tag)) --steps_under_way_;
+  ORRERY_INVARIANT(steps_under_way_ <= under_way_.size());
   if (transfer.sends_to_itself()) unclaimed_.erase(transfer.serial());
 }
 
@@ -617,6 +644,8 @@ void Messenger::end(Transfer& transfer) {
       ++failures_;
     }
   }
+  ORRERY_INVARIANT(transfer.next_ended == nullptr &&
+                   (first_ended_ == nullptr || last_ended_ != &transfer));
   (first_ended_ == nullptr ? first_ended_ : last_ended_->next_ended) = &transfer;
   last_ended_ = &transfer;
 }

@@ -13,6 +13,7 @@
 #include <mutex>
 #include <unordered_set>
 
+#include "mpi/pml/collective_contexts.hpp"
 #include "mpi/pml/companion.hpp"
 #include "mpi/pml/loss_message.hpp"
 #include "mpi/pml/thread_lock.hpp"
@@ -36,11 +37,15 @@ class Messenger {
   /// The first number from `least` on with which a new communicator would share its context with
   /// none that has other members.
   std::uint32_t first_fit_number(MPI_Comm made, std::uint32_t least);
+  /// Whether with that number its collectives would get a context that is taken, or may be closed.
+  bool would_share_collectives(MPI_Comm made, std::uint32_t number);
 
   /// Returns whether the library has taken a copy of a short standard send, which is then over.
   /// Otherwise nothing has happened, and the call needs a transfer.
   bool try_to_send_at_once(const Call& call);
   void start(Transfer& transfer);
+  /// Sends a copy of the data, for which nobody waits. Returns whether that could be posted.
+  bool send_copy(const Call& call);
   void start_collective(Transfer& transfer, const std::function<Request(const Group&)>& start);
   void cancel(Transfer& transfer);
   /// Returns how many transfers have ended.
@@ -156,6 +161,7 @@ class Messenger {
   Generations generations_;
   std::map<MPI_Comm, std::unique_ptr<Communicator>> communicators_;
   std::multiset<Tenancy> tenancies_;
+  CollectiveContexts collective_contexts_;
   std::set<Mailbox> freed_;
   TransferTable under_way_;
   std::size_t steps_under_way_ = 0;  ///< How many of those belong to schedules of collectives.

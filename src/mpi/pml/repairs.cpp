@@ -16,10 +16,14 @@ bool is_within_sendrecv(const void* code) {
 }  // namespace
 
 MPI_Request Repairs::after_send(int error) {
-  MPI_Request receive = std::exchange(latest_receive_, nullptr);
-  const bool forgotten = OMPI_MAJOR_VERSION < 5 && error != MPI_SUCCESS && receive != nullptr &&
-                         is_within_sendrecv(its_caller_);
-  return forgotten ? receive : nullptr;
+  MPI_Request forgotten =
+      OMPI_MAJOR_VERSION < 5 && error != MPI_SUCCESS ? find_other_half() : nullptr;
+  latest_receive_ = nullptr;
+  return forgotten;
+}
+
+MPI_Request Repairs::find_other_half() const {
+  return latest_receive_ != nullptr && is_within_sendrecv(its_caller_) ? latest_receive_ : nullptr;
 }
 
 void Repairs::after_nonblocking_receive(MPI_Request receive, const void* caller) {

@@ -14,6 +14,10 @@ class Repairs {
   /// would later take a message and write to the program's buffer. This returns that receive.
   MPI_Request after_send(int error);
 
+  [[nodiscard]] bool may_be_in_sendrecv() const { return latest_receive_ != nullptr; }
+  /// For a blocking send: the other half of its MPI_Sendrecv, or null. This takes long.
+  [[nodiscard]] MPI_Request find_other_half() const;
+
   void after_nonblocking_receive(MPI_Request receive, const void* caller);
   void forget(MPI_Request request);
 

@@ -9,8 +9,10 @@
 #include <span>
 #include <string_view>
 
+#include "base/invariant.hpp"
 #include "mpi/coll/request.hpp"
 #include "mpi/interposition.hpp"
+#include "mpi/pml/fortran_waits.hpp"
 #include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::pml {
@@ -22,11 +24,13 @@ thread_local int latest_source = MPI_PROC_NULL;
 
 /// Whether the next call of an error handler is for requests.
 thread_local bool for_requests = false;
-/// If it is for that of a collective, its communicator. Open MPI 4 would take MPI_COMM_WORLD.
+/// Their communicator. For a collective, Open MPI 4 would take MPI_COMM_WORLD.
 thread_local MPI_Comm comm_of_request = nullptr;
 
 /// Whether the next one is for a collective that has failed, but has taken all its steps.
 thread_local bool for_finished_collective = false;
+
+thread_local std::vector<int> given_outcomes;
 
 bool is_named(const char* call, const char* word) {
   return call != nullptr && ::strcasestr(call, word) != nullptr;
@@ -98,25 +102,43 @@ void note_report_of(MPI_Request request) {
   }
 }
 
-int report_failed_requests(int count, MPI_Request* requests, const char* call) {
-  for (MPI_Request request : std::span(requests, count)) note_report_of(request);
-  const MPI_Request* first = std::find_if(requests, requests + count, [](MPI_Request request) {
-    return request != MPI_REQUEST_NULL && request->req_status.MPI_ERROR != MPI_SUCCESS;
-  });
-  return first == requests + count ? MPI_SUCCESS : hand_over_errors(*first, count, requests, call);
+void note_given_outcomes(std::vector<int> indices) {
+  given_outcomes = std::move(indices);
 }
 
+int report_failed_requests(int count, MPI_Request* requests, const char* call) {
+  std::vector<int> indices = std::exchange(given_outcomes, {});
+  if (count == 1) indices = {0};
+  std::erase_if(indices, [&](int index) {
+    ORRERY_INVARIANT(index < count);
+    return requests[index] == MPI_REQUEST_NULL ||
+           requests[index]->req_status.MPI_ERROR == MPI_SUCCESS;
+  });
+  if (indices.empty()) return MPI_SUCCESS;
+  std::vector<MPI_Request> failed;
+  for (const int index : indices) note_report_of(failed.emplace_back(requests[index]));
+  const int error =
+      hand_over_errors(failed.front(), static_cast<int>(failed.size()), failed.data(), call);
+  for (std::size_t at = 0; at < failed.size(); ++at) requests[indices[at]] = failed[at];
+  return error;
+}
+
+/// Open MPI frees the request before it looks at the communicator, which only that may have kept.
 int hand_over_errors(MPI_Request first, int count, MPI_Request* requests, const char* call) {
-  MPI_Comm comm =
-      first->req_type == OMPI_REQUEST_COLL ? coll::CollectiveRequest::comm_of(first) : nullptr;
+  MPI_Comm comm = first->req_type == OMPI_REQUEST_PML ? first->req_mpi_object.comm : nullptr;
+  if (first->req_type == OMPI_REQUEST_COLL) comm = coll::CollectiveRequest::comm_of(first);
   if (comm != nullptr) OBJ_RETAIN(comm);
+  FortranWait* fortran = std::exchange(FortranWait::current, nullptr);
   comm_of_request = comm;
   for_requests = true;
   const int error = ompi_errhandler_request_invoke(count, requests, call);
   for_requests = false;
   comm_of_request = nullptr;
   if (comm != nullptr) OBJ_RELEASE(comm);
-  return error;
+  if (fortran == nullptr) return error;
+  FortranWait::current = fortran;
+  fortran->error = error;
+  return MPI_SUCCESS;
 }
 
 void note_finished_collective() {

@@ -7,6 +7,8 @@
 // This is also the only sign of a collective that Open MPI has refused for its arguments.
 #pragma once
 
+#include <vector>
+
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::pml {
@@ -20,7 +22,10 @@ void note_report_of(MPI_Request request);
 /// Calls the error handler for the `first` of the requests that has failed, and frees all that
 /// have.
 int hand_over_errors(MPI_Request first, int count, MPI_Request* requests, const char* call);
-/// Both of the above.
+/// For a wait or test of several requests that is about to fail: those whose outcomes it gives.
+void note_given_outcomes(std::vector<int> indices);
+/// Notes and hands over the failures among those, or that of a single request. Another thread may
+/// have failed more of them since, and those are left for a later call.
 int report_failed_requests(int count, MPI_Request* requests, const char* call);
 
 /// For a blocking collective that is about to return an error, but has taken all its steps.

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "mpi/exports.hpp"
+#include "mpi/hook/numbering.hpp"
 #include "mpi/pml/redirection.hpp"
 
 namespace orrery::mpi::pml {
@@ -26,7 +27,7 @@ int enable(MPI_Comm parent, MPI_Comm made, int rank, int size, ompi_proc_t** mem
   made->error_handler = parent->error_handler;
   OBJ_RETAIN(made->error_handler);
   int error =
-      ompi_comm_nextcid(made, parent, nullptr, nullptr, nullptr, false, OMPI_COMM_CID_INTRA);
+      hook::find_number(made, parent, nullptr, nullptr, nullptr, false, OMPI_COMM_CID_INTRA);
   if (error != OMPI_SUCCESS) return error;
   std::snprintf(made->c_name, MPI_MAX_OBJECT_NAME, "MPI_COMMUNICATOR %u", ompi_comm_get_cid(made));
   // After some failures the activation releases it, and changes the handle.

@@ -88,6 +88,8 @@ class Transfer : public ompi_request_t {
   void activate();
   /// Packs what needs it. If that returns false, the transfer has ended.
   bool prepare();
+  /// In place of that, for a send that is to outlast its buffer.
+  bool prepare_copy() { return stage(false); }
   /// Tells Open MPI that it has ended.
   void complete();
   /// For a step of a schedule, in any thread. Returns false if it is too late for that.

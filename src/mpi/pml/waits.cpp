@@ -7,10 +7,12 @@
 #include <ompi/request/grequest.h>
 
 #include <algorithm>
+#include <numeric>
 #include <span>
 #include <utility>
 
 #include "mpi/pml/await_success.hpp"
+#include "mpi/pml/fortran_waits.hpp"
 #include "mpi/pml/redirection.hpp"
 #include "mpi/pml/reports.hpp"
 
@@ -62,10 +64,38 @@ int wait_for_one(std::size_t count, MPI_Request* requests, int* index, MPI_Statu
   return own.req_wait_any(count, requests, index, status);
 }
 
+int note_some(int error, const int* how_many, const int* indices) {
+  if (error != OMPI_SUCCESS) note_given_outcomes({indices, indices + *how_many});
+  return error;
+}
+
+int test_some(std::size_t count, MPI_Request* requests, int* how_many, int* indices,
+              MPI_Status* statuses) {
+  return note_some(own.req_test_some(count, requests, how_many, indices, statuses), how_many,
+                   indices);
+}
+
 int wait_for_some(std::size_t count, MPI_Request* requests, int* how_many, int* indices,
                   MPI_Status* statuses) {
   wait_in_library({requests, count});
-  return own.req_wait_some(count, requests, how_many, indices, statuses);
+  return note_some(own.req_wait_some(count, requests, how_many, indices, statuses), how_many,
+                   indices);
+}
+
+/// For when one of them has failed.
+int give_outcomes(std::size_t count, MPI_Request* requests, MPI_Status* statuses) {
+  std::vector<int> given;
+  for (int index = 0; std::cmp_less(index, count); ++index) {
+    MPI_Status* status = statuses == MPI_STATUSES_IGNORE ? MPI_STATUS_IGNORE : &statuses[index];
+    int error = MPI_ERR_PENDING;
+    if (!is_pending(requests[index])) {
+      error = ompi_request_wait(&requests[index], status);
+      given.push_back(index);
+    }
+    if (status != MPI_STATUS_IGNORE) status->MPI_ERROR = error;
+  }
+  note_given_outcomes(std::move(given));
+  return MPI_ERR_IN_STATUS;
 }
 
 /// It returns at the first failure.
@@ -75,22 +105,34 @@ int wait_all(std::size_t count, MPI_Request* requests, MPI_Status* statuses) {
     // It takes many turns to find a failure among many requests, so those must then be short.
     Messenger::instance->has_failed_any() ? opal_progress() : waiter.wait_for(first);
   };
-  if (await_success(std::span(requests, count), standing_of, wait))
-    return own.req_wait_all(count, requests, statuses);
-  for (std::size_t index = 0; index < count; ++index) {
-    MPI_Status* status = statuses == MPI_STATUSES_IGNORE ? MPI_STATUS_IGNORE : &statuses[index];
-    const int error =
-        is_pending(requests[index]) ? MPI_ERR_PENDING : ompi_request_wait(&requests[index], status);
-    if (status != MPI_STATUS_IGNORE) status->MPI_ERROR = error;
+  if (!await_success(std::span(requests, count), standing_of, wait))
+    return give_outcomes(count, requests, statuses);
+  // A generalized request may fail only now.
+  const int error = own.req_wait_all(count, requests, statuses);
+  if (error != OMPI_SUCCESS) {
+    std::vector<int> all(count);
+    std::iota(all.begin(), all.end(), 0);
+    note_given_outcomes(std::move(all));
   }
-  return MPI_ERR_IN_STATUS;
+  return error;
 }
 
+/// It too reports a failure while other requests are pending.
 int test_all(std::size_t count, MPI_Request* requests, int* over, MPI_Status* statuses) {
-  *over = std::none_of(requests, requests + count, is_pending) ? 1 : 0;
+  const std::span all(requests, count);
+  *over = std::ranges::none_of(all, is_pending) ? 1 : 0;
   if (*over != 0) return wait_all(count, requests, statuses);
-  opal_progress();
-  return OMPI_SUCCESS;
+  const bool may_have_failed =
+      Messenger::instance->has_failed_any() || Messenger::instance->companion != nullptr;
+  if (!may_have_failed || std::ranges::find(all, Standing::failed, standing_of) == all.end()) {
+    opal_progress();
+    return OMPI_SUCCESS;
+  }
+  if (FortranWait::current != nullptr) {
+    FortranWait::current->has_pending = true;
+    *over = 1;
+  }
+  return give_outcomes(count, requests, statuses);
 }
 
 int check_arguments(int count, const MPI_Request* requests, bool has_outputs, const char* call) {
@@ -174,6 +216,7 @@ bool take_over_waits() {
   ompi_request_wait = wait;
   ompi_request_wait_any = wait_for_one;
   ompi_request_wait_some = wait_for_some;
+  ompi_request_test_some = test_some;
   ompi_request_wait_all = wait_all;
   ompi_request_test_all = test_all;
   return redirect("PMPI_Waitany", reinterpret_cast<void*>(wait_any)) &&

@@ -1,0 +1,18 @@
+// Open MPI's waits and tests for Fortran pass on an index, a status or a handle only if the call in
+// C has succeeded. So that call is made to succeed, and its error is put in afterwards.
+#pragma once
+
+namespace orrery::mpi::pml {
+
+struct FortranWait {
+  /// That of this thread, or null.
+  static inline thread_local FortranWait* current = nullptr;
+
+  int error = 0;
+  bool has_pending = false;  ///< MPI_Testall has said that all are over, though some are not.
+};
+
+/// Returns whether that worked, or the program has no Fortran.
+bool mend_fortran_waits();
+
+}  // namespace orrery::mpi::pml
