@@ -28,21 +28,30 @@ class Aggregation {
       builder_.copy(input + topology_.rank_at(at) * block_, outgoing_ + at * block_, block_);
     if (in_segment_) builder_.publish_and_meet(0, outgoing_, topology_.size() * block_);
     builder_.check_with_neighbours(in_segment_);
+    // The receives come first, since a send may let its receiver finish, and exit.
+    const bool is_relay = index_ < relays_on(machine_);
+    const Rows rows = is_relay ? collect(topology_.positions_of(served_by(index_))) : Rows{};
+    if (!in_segment_) get_from_other_relays();
     for_each_other_relay([&](std::size_t relay, Range served) {
       if (!in_segment_)
         builder_.send(beside_[relay], outgoing_ + served.begin * block_, served.size() * block_);
     });
-    if (index_ < relays_on(machine_)) relay(served_by(index_));
-    for_each_other_relay([&](std::size_t relay, Range served) {
-      const std::size_t row = served.size() * block_;
-      get({relay, 1, index_ * row}, incoming_ + served.begin * block_, row);
-    });
+    if (is_relay) {
+      builder_.await(rows.arrivals);
+      relay(served_by(index_), rows.place);
+    }
+    if (in_segment_) get_from_other_relays();
     builder_.await_all();
     for (std::size_t at = 0; at < topology_.size(); ++at)
       builder_.copy(incoming_ + at * block_, output + topology_.rank_at(at) * block_, block_);
   }
 
  private:
+  struct Rows {
+    Place place;
+    Messages arrivals;
+  };
+
   [[nodiscard]] std::size_t relays_on(std::size_t machine) const {
     return std::min(topology_.members_of(machine).size(), machines_);
   }
@@ -62,12 +71,27 @@ class Aggregation {
     }
   }
 
-  /// `rows` has a row for each neighbour, with a block for each position that is served. A message
-  /// between machines is the same for one machine's positions, with the senders' rows.
-  void relay(Range machines) {
-    const Range served = topology_.positions_of(machines);
+  void get_from_other_relays() {
+    for_each_other_relay([&](std::size_t relay, Range served) {
+      const std::size_t row = served.size() * block_;
+      get({relay, 1, index_ * row}, incoming_ + served.begin * block_, row);
+    });
+  }
+
+  Rows collect(Range served) {
     const std::size_t row = served.size() * block_;
     const Place rows = builder_.scratch(beside_.size() * row);
+    builder_.copy(outgoing_ + served.begin * block_, rows + index_ * row, row);
+    return {rows, with_neighbours([&](std::size_t other) {
+              get({other, 0, served.begin * block_}, rows + other * row, row);
+            })};
+  }
+
+  /// `rows` has a row for each neighbour, with a block for each position that is served. A message
+  /// between machines is the same for one machine's positions, with the senders' rows.
+  void relay(Range machines, Place rows) {
+    const Range served = topology_.positions_of(machines);
+    const std::size_t row = served.size() * block_;
     const Place sent = builder_.scratch(beside_.size() * row);
     const Place received = builder_.scratch(beside_.size() * row);
     const auto columns_of = [&](std::size_t machine) {
@@ -75,10 +99,6 @@ class Aggregation {
       return Part{(positions.begin - served.begin) * block_, positions.size() * block_};
     };
 
-    builder_.copy(outgoing_ + served.begin * block_, rows + index_ * row, row);
-    builder_.await(with_neighbours([&](std::size_t other) {
-      get({other, 0, served.begin * block_}, rows + other * row, row);
-    }));
     builder_.await(builder_.batch([&] {
       for (std::size_t machine = machines.begin; machine < machines.end; ++machine) {
         const auto [column, width] = columns_of(machine);

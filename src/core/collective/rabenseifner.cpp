@@ -118,35 +118,42 @@ class Pipeline {
     return arrivals_[meeting.index] + (contributor - (contributor > self ? 1 : 0)) * own.size();
   }
 
+  /// The receives come first, since a send may let its receiver finish, and exit.
   void post(std::size_t segment, std::size_t phase) {
     const auto meeting = meeting_in(segment, phase);
     if (!meeting) return;
     const Stage& stage = meeting->stage;
+    const bool goes_up = phase < stages_.levels;
+    for (std::size_t distance = 1; distance < stage.size(); ++distance) {
+      const std::size_t behind = (stage.self + stage.size() - distance) % stage.size();
+      goes_up ? receive_terms(*meeting, behind) : receive_results(*meeting, behind);
+    }
     for (std::size_t distance = 1; distance < stage.size(); ++distance) {
       const std::size_t ahead = (stage.self + distance) % stage.size();
-      const std::size_t behind = (stage.self + stage.size() - distance) % stage.size();
-      phase < stages_.levels ? scatter(*meeting, behind, ahead) : gather(*meeting, behind, ahead);
+      goes_up ? send_terms(*meeting, ahead) : send_results(*meeting, ahead);
     }
   }
 
-  void scatter(const Meeting& meeting, std::size_t from, std::size_t to) {
-    const Stage& stage = meeting.stage;
-    if (const Range own = share_of(meeting, stage.self); !own.empty())
-      builder_.receive(stage.rank(from), terms_of(meeting, from), own.size());
+  void receive_terms(const Meeting& meeting, std::size_t from) {
+    if (const Range own = share_of(meeting, meeting.stage.self); !own.empty())
+      builder_.receive(meeting.stage.rank(from), terms_of(meeting, from), own.size());
+  }
+  void send_terms(const Meeting& meeting, std::size_t to) {
     if (const Range theirs = share_of(meeting, to); !theirs.empty())
-      builder_.send(stage.rank(to), terms(meeting, theirs), theirs.size());
+      builder_.send(meeting.stage.rank(to), terms(meeting, theirs), theirs.size());
   }
 
   [[nodiscard]] Range passed_down(const Meeting& meeting, std::size_t from, std::size_t to) const {
     return share_of(meeting, from).within(wanted_by(meeting.stage.contributors[to]));
   }
 
-  void gather(const Meeting& meeting, std::size_t from, std::size_t to) {
-    const Stage& stage = meeting.stage;
-    if (const Range theirs = passed_down(meeting, from, stage.self); !theirs.empty())
-      builder_.receive(stage.rank(from), results(meeting, theirs), theirs.size());
-    if (const Range own = passed_down(meeting, stage.self, to); !own.empty())
-      builder_.send(stage.rank(to), work(meeting, own), own.size());
+  void receive_results(const Meeting& meeting, std::size_t from) {
+    if (const Range theirs = passed_down(meeting, from, meeting.stage.self); !theirs.empty())
+      builder_.receive(meeting.stage.rank(from), results(meeting, theirs), theirs.size());
+  }
+  void send_results(const Meeting& meeting, std::size_t to) {
+    if (const Range own = passed_down(meeting, meeting.stage.self, to); !own.empty())
+      builder_.send(meeting.stage.rank(to), work(meeting, own), own.size());
   }
 
   void finish(std::size_t segment, std::size_t phase) {
