@@ -8,6 +8,8 @@
 
 **Fix.** No task tells a new agent of members. Its post is refused, and the list fails with `agent_lost`, as it would have with an access in flight. The start of a list does the telling.
 
+The same review suspected that a queued collective which is dropped sends no farewell. The others find out by asking: in a warm group of four, all had their error at once between machines, and after 267 ms in a segment.
+
 **Cost.** None.
 
 **Test.** The case of this name.

@@ -6,6 +6,6 @@
 
 **Cause.** Nothing tells whether two functions in different processes do the same.
 
-**Fix.** None yet. [Four options](some-disagreements-go-unnoticed.md) were argued, and each breaks programs that follow the documents.
+**Fix.** None. One was built: the signature carried a digest of the function's place in its page, which is the same in every process of one program. The case then held. But two members that summed with two equal lambdas, as the documents allow, got "the members' types or operators differ". So it was undone. Whether two functions do the same can't be decided, and [three other options](some-disagreements-go-unnoticed.md) fail for that reason too.
 
 **Test.** The case of this name, which is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** Nobody waits for the members to which it sends a short broadcast.
 
-**Fix.** None yet. [Four options](some-disagreements-go-unnoticed.md) were argued, and each breaks programs that follow the documents.
+**Fix.** None. One was built: a short broadcast began with the barrier that checks a long one. The case then held. But a program deadlocked whose root sent a message after its broadcast, which another member received before its own. The documents allow that, so it was undone.
+
+No other fix can do better. In that program the root must finish before the other member has named a root or a length, so its outcome can't depend on them.
 
 **Test.** The case of this name, which is expected to fail.

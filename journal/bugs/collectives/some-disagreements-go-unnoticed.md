@@ -8,7 +8,7 @@
 
 **Why the checks missed it.** They did not: the simulation and the documents allow both.
 
-**Fix.** None. These were argued, and not built, since each breaks programs that follow the documents.
+**Fix.** None. Each of these breaks programs that follow the documents. [The first](short-broadcast-succeeds-though-members-disagree.md) and [the second](members-with-different-operators-succeed.md) were built, and did so. The others were argued.
 
 | Option | Why not |
 |---|---|
