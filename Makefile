@@ -7,6 +7,7 @@
 #   make gate      the checks of a few minutes that come before each merge
 #   make test      formatting, layering, lint, and the tests plain and under the sanitizers
 #   make cases     replay each known bug: fixed ones must hold, open ones may fail (ARGS=--help)
+#   make sanitized-cases  replay fixed ones under AddressSanitizer (SANITIZED_CASES=. for all)
 #   make open-mpi-5  test with Open MPI 5, in a Debian 13, as root (MPI_5_CASES=^mpi for all cases)
 #   make fuzz      run each libFuzzer target for a minute (FUZZ_SECONDS, FUZZERS=engine)
 #   make compare   run Orrery beside Open MPI and MPICH (ARGS=--help lists the options)
@@ -30,6 +31,8 @@ FUZZERS ?= $(patsubst tests/fuzz/%_fuzzer.cpp,%,$(wildcard tests/fuzz/*_fuzzer.c
 FILES ?= $(CURDIR)/(src|bench|examples)/
 # For `make faults`. tests/faults/README.md lists the others.
 PLAN ?= all
+# Those that `make test` also runs under AddressSanitizer.
+SANITIZED_CASES ?= ^(collectives|matching|memory|leaving)/.*(crash|free|drop|cancel|buffer|leave-|list|segment|claim|probe)
 # These cases show bugs that only Open MPI 5 has.
 MPI_5_CASES ?= stride-of-minus-one|reductions-misread|first-window-hangs|atomic-mode-tears-reads|bsend-silently
 WITH_MPI_5 = tools/with-open-mpi-5.sh
@@ -39,7 +42,8 @@ SOURCES = $(shell find $(wildcard include src tests bench examples) -name '*.[ch
 SIDE_BY_SIDE = $(MAKE) --jobs --keep-going --output-sync=target
 LAST_WORDS = { tools/last_words.py build/*/results-*.xml; exit 1; }
 # setarch: the sanitizers of g++ 12 can't cope with the address randomization of recent kernels.
-CTEST = $$(setarch -R true 2> /dev/null && echo setarch -R) ctest --output-on-failure --no-tests=error
+UNRANDOMIZED = $$(setarch -R true 2> /dev/null && echo setarch -R)
+CTEST = $(UNRANDOMIZED) ctest --output-on-failure --no-tests=error
 # With these, a fresh clone in another folder finds what ccache has of an earlier one. Precompiled
 # headers need the last, and no source uses the macros for the time.
 test: export CCACHE_BASEDIR = $(CURDIR)
@@ -48,7 +52,7 @@ test: export CCACHE_SLOPPINESS = pch_defines,time_macros
 MAKEFLAGS += --no-print-directory
 
 .PHONY: all product demo install deb gate test build-cases cases fuzz compare programs faults promises
-.PHONY: open-mpi-5 open-mpi-5-build
+.PHONY: sanitized-cases open-mpi-5 open-mpi-5-build
 .PHONY: format check-format check-layers check-lists check-faults lint packages clean
 
 all: build-release
@@ -78,6 +82,7 @@ test: packages
 	@$(SIDE_BY_SIDE) $(PRESETS:%=process-tests-%) $(if $(filter release,$(PRESETS)),open-mpi-5) || $(LAST_WORDS)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) check-faults)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) cases)
+	@$(if $(filter address,$(PRESETS)),$(MAKE) sanitized-cases)
 
 build-cases: build-release
 	@tools/install-other-mpis.sh
@@ -87,6 +92,9 @@ build-cases: build-release
 cases: build-release
 	@tools/install-other-mpis.sh
 	@/usr/bin/python3 tests/cases/run-all $(ARGS)
+
+sanitized-cases: build-address
+	@$(UNRANDOMIZED) /usr/bin/python3 tests/cases/run-all --preset address --only-reports --fixed --seconds 60 --only '$(SANITIZED_CASES)'
 
 open-mpi-5-build: packages
 	@$(WITH_MPI_5) sh -c 'cmake --preset release --log-level=WARNING > /dev/null && \

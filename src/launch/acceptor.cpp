@@ -7,9 +7,7 @@ bool spells_loopback(std::string_view text) {
   return text.starts_with("127.") || text.starts_with("[") || text.starts_with("localhost:");
 }
 
-}  // namespace
-
-Outcome<Descriptor> open_meeting_point(const JobPlan& plan) {
+Outcome<Descriptor> listen_at_first_address(const JobPlan& plan) {
   const wire::NetworkAddress& first = plan.contacts.front();
   if (!os::is_loopback(first) || spells_loopback(plan.options.meet)) return os::listen_at(first);
   // This serves both families, but not every kernel has IPv6.
@@ -17,18 +15,33 @@ Outcome<Descriptor> open_meeting_point(const JobPlan& plan) {
   return os::resolve(fmt::format("0.0.0.0:{}", first.port)).and_then(os::listen_at);
 }
 
-Acceptor::Acceptor(EventLoop& loop, Descriptor listener, const Secret& secret, Admit admit)
-    : loop_(loop), listener_(std::move(listener)), secret_(secret), admit_(std::move(admit)) {
-  loop_.watch(listener_, [this] { accept(); });
+}  // namespace
+
+Outcome<MeetingPoint> open_meeting_point(const JobPlan& plan) {
+  return listen_at_first_address(plan).map([&plan](Descriptor first) {
+    MeetingPoint listeners;
+    listeners.push_back(std::move(first));
+    // This host may lack the name's further addresses, or serve them through the first listener.
+    for (const wire::NetworkAddress& address : std::span(plan.contacts).subspan(1)) {
+      if (auto listener = os::listen_at(address)) listeners.push_back(std::move(*listener));
+    }
+    return listeners;
+  });
+}
+
+Acceptor::Acceptor(EventLoop& loop, MeetingPoint listeners, const Secret& secret, Admit admit)
+    : loop_(loop), listeners_(std::move(listeners)), secret_(secret), admit_(std::move(admit)) {
+  for (const Descriptor& listener : listeners_)
+    loop_.watch(listener, [this, &listener] { accept(listener); });
 }
 
 Acceptor::~Acceptor() {
   while (!strangers_.empty()) remove(strangers_.begin());
-  loop_.forget(listener_);
+  for (const Descriptor& listener : listeners_) loop_.forget(listener);
 }
 
-void Acceptor::accept() {
-  Descriptor socket = os::accept_from(listener_);
+void Acceptor::accept(const Descriptor& listener) {
+  Descriptor socket = os::accept_from(listener);
   if (!socket) return;
   if (strangers_.size() == stranger_limit) remove(strangers_.begin());
   const auto stranger =

@@ -9,9 +9,12 @@
 
 namespace orrery::launch {
 
+/// A listener for each of its addresses.
+using MeetingPoint = std::vector<Descriptor>;
+
 /// Listens at `--meet`. If that is a name that means loopback here, as a host's own name often
 /// does, the other machines know it by another address, so this listens at all of them.
-Outcome<Descriptor> open_meeting_point(const JobPlan& plan);
+Outcome<MeetingPoint> open_meeting_point(const JobPlan& plan);
 
 class Acceptor {
  public:
@@ -21,7 +24,7 @@ class Acceptor {
 
   using Admit = std::function<void(Descriptor, const wire::Greeting&)>;
 
-  Acceptor(EventLoop& loop, Descriptor listener, const Secret& secret, Admit admit);
+  Acceptor(EventLoop& loop, MeetingPoint listeners, const Secret& secret, Admit admit);
   Acceptor(const Acceptor&) = delete;
   ~Acceptor();
 
@@ -35,12 +38,12 @@ class Acceptor {
   };
   using Strangers = std::map<std::uint64_t, Stranger>;
 
-  void accept();
+  void accept(const Descriptor& listener);
   void advance(Strangers::iterator stranger);
   Descriptor remove(Strangers::iterator stranger);
 
   EventLoop& loop_;
-  Descriptor listener_;
+  MeetingPoint listeners_;
   Secret secret_;
   Admit admit_;
   Strangers strangers_;  ///< In order of arrival.

@@ -13,6 +13,13 @@ constexpr Duration machine_slack = 5s;
 /// The same after a second signal.
 constexpr Duration last_slack = 1s;
 
+bool has_both_families(const MeetingPoint& listeners) {
+  const auto is_ipv4 = [](const Descriptor& listener) {
+    return os::local_address(listener).map(os::is_ipv4) == true;
+  };
+  return std::ranges::any_of(listeners, is_ipv4) && !std::ranges::all_of(listeners, is_ipv4);
+}
+
 int run_machine(const JobPlan& plan, const LocalMachine& machine, Descriptor hub,
                 const wire::NetworkAddress& meeting_address) {
   SingletonWatcher watcher = SingletonWatcher::start(plan, machine.id);
@@ -73,10 +80,13 @@ int Coordinator::status() const {
 Outcome<> Coordinator::start_machines() {
   Outcome<wire::NetworkAddress> meeting_address = bootstrap::loopback_address();
   if (plan_.hosts_meeting() && !plan_.on_one_host()) {
-    auto listener = open_meeting_point(plan_);
-    meeting_address = listener.and_then(os::local_address);
+    auto listeners = open_meeting_point(plan_);
+    if (!listeners) return tl::unexpected(listeners.error());
+    meeting_point_ = std::move(*listeners);
+    meeting_address = os::local_address(meeting_point_.front());
     if (!meeting_address) return tl::unexpected(meeting_address.error());
-    meeting_point_ = std::move(*listener);
+    // Which family the others have is not known yet, so the agent listens in both.
+    if (has_both_families(meeting_point_)) meeting_address->host = {};
   }
   for (const LocalMachine& machine : plan_.local_machines) {
     if (auto started = start_machine(machine, *meeting_address); !started) return started;
@@ -99,7 +109,7 @@ Outcome<> Coordinator::start_machine(const LocalMachine& machine,
     // Linux shares a busy host out by session, and in one, 500 machines would count as one program.
     if (plan_.local_machines.size() > 1) ::setsid();
     machine_sockets_.clear();
-    meeting_point_ = {};
+    meeting_point_.clear();
     return run_machine(plan_, machine, std::move(hub), meeting_address);
   });
   return process.map([&](pid_t started) { machines_[started] = machine.id; });

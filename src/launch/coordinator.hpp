@@ -36,7 +36,7 @@ class Coordinator {
 
   const JobPlan& plan_;
   Descriptor guard_;
-  Descriptor meeting_point_;
+  MeetingPoint meeting_point_;
   std::vector<Descriptor> machine_sockets_;  ///< Until the hub takes them.
   std::optional<EventLoop> loop_;            ///< Made after the forks, which must not share it.
   std::optional<JobClock> clock_;

@@ -18,9 +18,9 @@ constexpr Duration notable_silence = 2 * Link::pulse_interval;
 
 }  // namespace
 
-Hub::Hub(EventLoop& loop, const JobPlan& plan, Descriptor meeting_point, Owner owner)
+Hub::Hub(EventLoop& loop, const JobPlan& plan, MeetingPoint meeting_point, Owner owner)
     : loop_(loop), plan_(plan), owner_(std::move(owner)), seats_(plan.options.machines) {
-  if (meeting_point) {
+  if (!meeting_point.empty()) {
     acceptor_.emplace(loop, std::move(meeting_point), plan.secret,
                       [this](Descriptor socket, const wire::Greeting& greeting) {
                         admit(std::move(socket), greeting);
@@ -278,14 +278,18 @@ void Hub::hand_out_table_if_all_are_here() {
   broadcast({.kind = Message::Kind::table, .body = table.encode()});
 }
 
-/// The address at which the other machines reached this one.
+/// The address at which the other machines reached this one. Those that can do so prefer IPv6, so
+/// one that has come by IPv4 may have nothing else.
 wire::NetworkAddress Hub::own_address() const {
+  std::optional<wire::NetworkAddress> found;
   for (const Member* member : seats_) {
     if (member->local) continue;
     const auto address = os::local_address(member->link->socket());
-    if (address && !os::is_loopback(*address)) return *address;
+    if (!address || os::is_loopback(*address)) continue;
+    if (os::is_ipv4(*address)) return *address;
+    if (!found) found = *address;
   }
-  return bootstrap::loopback_address();
+  return found.value_or(bootstrap::loopback_address());
 }
 
 void Hub::give_up_meeting() {

@@ -25,7 +25,7 @@ class Hub {
   };
 
   /// `meeting_point` is empty on one host.
-  Hub(EventLoop& loop, const JobPlan& plan, Descriptor meeting_point, Owner owner);
+  Hub(EventLoop& loop, const JobPlan& plan, MeetingPoint meeting_point, Owner owner);
 
   void admit_local(Descriptor socket) { add_member(true).link->connect(std::move(socket)); }
   /// Every machine is being stopped by a signal, and needs no order.

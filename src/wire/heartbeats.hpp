@@ -47,10 +47,12 @@ struct Heartbeat {
   std::uint8_t job_status = 0;
   /// Not 0 once the sender knows how the job has ended, and so needs no other machine.
   std::uint8_t farewell : 1 = 0;
+  /// Only with a farewell: the sender knows that every machine has finished, lost since or not.
+  std::uint8_t misses_nobody : 1 = 0;
   /// These three are as in wire/team_news.hpp. The second comes only with a farewell.
   std::uint8_t does_last_work : 1 = 0;
   std::uint8_t last_work_is_lost : 1 = 0;
-  std::uint8_t team_fate : 5 = 0;
+  std::uint8_t team_fate : 4 = 0;
   /// Not 0 once the job must stop, with this exit status.
   std::uint8_t stop_status = 0;
   /// Not 0 if the epoch before `epoch` ended because no connection got anything through.

@@ -4,8 +4,8 @@
 
 **Found by.** The independent test of the fixes to the launcher, by a model.
 
-**Likely cause.** The fix of meeting-by-name-never-fills-over-ipv6 covers only a name that means loopback on machine 0. For any other, open_meeting_point in src/launch/acceptor.cpp listens at the first address alone.
+**Cause.** The fix of meeting-by-name-never-fills-over-ipv6 covers only a name that means loopback on machine 0. For any other, open_meeting_point in src/launch/acceptor.cpp listens at the first address alone.
 
-**Fix.** None has been tried. The finder's idea: Listen at each of the name's addresses that this host has.
+**Fix.** The meeting listens at each of the name's addresses that the host has. That alone let the machines meet, but their ranks then lost each other, as machine 0's agent had only the IPv6 address. So with both families it listens at all addresses, and the table has the one by which the others came. A third machine that has both still takes IPv6 for its own agent, and needs `--listen`.
 
-**Test.** The case of this name, which is marked as open.
+**Test.** The case of this name, which now runs a collective too.

@@ -4,8 +4,8 @@
 
 **Found by.** The independent test of the last fixes to leaving, by a model.
 
-**Likely cause.** Member::answer in src/team/protocol/member.cpp prolongs a leaver's wait only for a leader with a slot, and nobody has one before the first view.
+**Cause.** Member::answer in src/team/protocol/member.cpp prolongs a leaver's wait only for a leader with a slot, and nobody has one before the first view.
 
-**Fix.** None has been tried. The finder's idea: Prolong it in view 0 for any leader that is not leaving. Not tried.
+**Fix.** Before the first view, a leaver stays for any leader that it doesn't know to be leaving. So destroying such a spare's Team can take as long as the patience.
 
-**Test.** The case of this name, which is marked as open.
+**Test.** The case of this name, which fails without the fix.

@@ -82,6 +82,7 @@ wire::Heartbeat HeartbeatWriter::heartbeat_for(const Machine& machine) const {
           .black_hole = link.ended_in_black_hole(),
           .job_status = tidings.job_status,
           .farewell = tidings.farewell,
+          .misses_nobody = tidings.misses_nobody,
           .does_last_work = tidings.does_last_work,
           .last_work_is_lost = tidings.last_work_is_lost,
           .team_fate = static_cast<std::uint8_t>(tidings.team_fate),

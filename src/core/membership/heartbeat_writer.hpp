@@ -26,6 +26,7 @@ class HeartbeatWriter {
     std::uint8_t stop_status = 0;
     Duration gossip_until{};
     wire::TeamFate team_fate{};
+    bool misses_nobody = false;
     bool does_last_work = false;
     bool last_work_is_lost = false;
   };

@@ -24,6 +24,7 @@ void Termination::hear(Machine& machine, const wire::Heartbeat& heartbeat) {
   machine.knows_of_stop |= heartbeat.stop_status != 0;
   order_stop(heartbeat.stop_status);
   machine.said_farewell |= heartbeat.farewell != 0;
+  all_have_finished_ |= heartbeat.misses_nobody != 0;
   end_heard_ |= heartbeat.finished >= directory_.job_size();
   roll_call_ |= heartbeat.roll_call != 0;
   // A later start proves that such work is lost, and can't know that by itself.
@@ -68,8 +69,8 @@ bool Termination::misses_last_work() const {
   }
   // Without a roll call, every machine has finished, though not each has said so to this one.
   if (!roll_call_) return false;
-  // What another machine has lost may have finished within this one's hearing.
-  return !at_last_work_.empty() || (heard_of_lost_work_ && outcome().incomplete != 0);
+  // What one machine has lost may have finished within another's hearing.
+  return (!at_last_work_.empty() || heard_of_lost_work_) && outcome().incomplete != 0;
 }
 
 bool Termination::exchange_farewells() {
@@ -79,6 +80,7 @@ bool Termination::exchange_farewells() {
   };
   if (roll_call_ && std::ranges::any_of(directory_.met(), may_yet_finish)) return false;
   const bool first = !std::exchange(heartbeat_writer_.tidings.farewell, true);
+  heartbeat_writer_.tidings.misses_nobody = outcome().incomplete == 0;
   heartbeat_writer_.tidings.last_work_is_lost = misses_last_work();
   bool awaits_any = false;
   for (Machine* machine : roll_call_ ? directory_.met() : neighbours_) {
@@ -112,6 +114,8 @@ wire::JobEnding Termination::outcome() const {
     if (machine.finished != 0 || ending.rejoined != 0) continue;
     ending = {ending.status, 1, machine.id, machine.agent_id.seated_at != 0ns};
   }
+  // The other machine may not have heard of a later start.
+  if (all_have_finished_ && ending.rejoined == 0) return {.status = ending.status};
   return ending;
 }
 

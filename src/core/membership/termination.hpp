@@ -72,6 +72,7 @@ class Termination {
   /// The other machines that do their last work, each with the seat of that start.
   std::map<wire::MachineId, Duration> at_last_work_;
   bool heard_of_lost_work_ = false;
+  bool all_have_finished_ = false;  ///< On the word of another machine.
   bool end_heard_ = false;
   bool awaits_roll_ = false;
 };

@@ -284,8 +284,11 @@ SweepReply Member::answer(const SweepRequest& request) {
   if (proposer_.ballot() && *proposer_.ballot() < request.ballot) proposer_.stop();
   election_.follow(request.ballot);
   // A leader with a slot would have gone at once if it were leaving, so it needs this vote to go
-  // on.
-  if (is_leaving() && view()->duties[request.ballot.leader.value].slot != no_slot) {
+  // on. Before the first view nobody has a slot, and the patience bounds the wait.
+  const Rank leader = request.ballot.leader;
+  const bool awaits_start =
+      view()->number == 0 && leader != environment_.self.rank && !leavers_.contains(leader);
+  if (is_leaving() && (awaits_start || view()->duties[leader.value].slot != no_slot)) {
     leaves_by_ = environment_.now + leavers_wait_for_ballot;
   }
   if (request.obstacle != Ending::no_quorum) term_.obstacle = request.obstacle;
