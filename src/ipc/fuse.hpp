@@ -21,10 +21,14 @@
 #include <cstring>
 #include <span>
 
+#include "base/bytes.hpp"
+
 namespace orrery::ipc {
 
 /// One thread of the agent uses it at a time. The rank can only misdirect writes to itself with it.
-struct Fuse {
+/// It lies within one page. A fault amid the list could hold the kernel up after it had read the
+/// word, and before it looked up the id.
+struct alignas(page_bytes) Fuse {
   static constexpr std::size_t piece_limit = 252;
 
   /// Returns a list of one more than `pieces`, which is not aligned, and is only for the kernel.
@@ -45,6 +49,7 @@ struct Fuse {
   std::array<std::byte, length_rest + piece_limit * sizeof(iovec)> rest;
 };
 static_assert(std::endian::native == std::endian::little && sizeof(iovec) == 16);
+static_assert(sizeof(Fuse) == page_bytes);
 
 /// As many threads can write to one rank at once.
 using Fuses = std::array<Fuse, 16>;

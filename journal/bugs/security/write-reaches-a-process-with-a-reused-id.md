@@ -18,7 +18,7 @@ A rank protected its region for 20 us at a time while a peer wrote to it. In two
 
 **Found by.** The developer, while fixing the guard against a reused process id.
 
-**What remains has not been staged.** Nothing that a user can do stops a thread between those two steps of the kernel's, so it has no case. These ways to close it were argued, and none was built.
+**What remains has not been staged.** A fault amid the list [could hold a thread](write-held-in-the-kernel-reaches-a-reused-id.md) between those two steps of the kernel's, and no longer can. No other way to stop one there is known, so it has no case. These ways to close it were argued, and none was built.
 
 | Option | Why not |
 |---|---|
