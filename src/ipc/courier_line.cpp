@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/threads.hpp"
+#include "ipc/call_filter.hpp"
 #include "wire/layout.hpp"
 
 namespace orrery::ipc {
@@ -28,6 +29,8 @@ ssize_t splice_some(const Descriptor& from, const Descriptor& to, std::size_t le
 
 /// A seccomp filter may refuse either call. Where they are allowed, an empty pipe gives EAGAIN.
 bool can_splice(const Descriptor& sink) {
+  static const bool survives = survives_splicing();
+  if (!survives) return false;
   const auto ends = create_pipe(O_NONBLOCK);
   if (!ends) return false;
   const Descriptor& empty_pipe = ends->read;
@@ -51,12 +54,10 @@ bool is_empty(const Descriptor& pipe) {
 }
 
 /// Whether a thread is known to have stopped or ended. It does neither inside a system call.
-bool is_halted(pid_t process, pid_t thread) {
+bool is_halted(pid_t process, pid_t thread, const Descriptor& state_file) {
   if (::tgkill(process, thread, 0) != 0) return true;
-  const std::string path = fmt::format("/proc/{}/task/{}/stat", process, thread);
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::array<char, 64> start{};
-  const ssize_t length = ::read(file.get(), start.data(), start.size());
+  const ssize_t length = ::pread(state_file.get(), start.data(), start.size(), 0);
   const std::string_view text(start.data(), std::max<ssize_t>(length, 0));
   const std::size_t name_end = text.rfind(") ");
   return name_end != std::string_view::npos &&
@@ -197,6 +198,12 @@ bool CourierLine::bring_here() {
   if (core == core_) return true;
   const pid_t thread = errand_.thread.load(std::memory_order_acquire);
   if (thread <= 0 || ::tgkill(process_, thread, 0) != 0 || !confine(thread, core)) return false;
+  if (!state_file_) {
+    // A call that can't be watched would be waited for until a stopped rank runs again.
+    const std::string path = fmt::format("/proc/{}/task/{}/stat", process_, thread);
+    state_file_ = Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!state_file_ && (errno == EMFILE || errno == ENFILE)) return false;
+  }
   core_ = core;
   return true;
 }
@@ -247,7 +254,7 @@ void CourierLine::call_off_take() {
   while (true) {
     const std::uint32_t answered = errand_.answered.load(std::memory_order_acquire);
     if (answered == asked_ || errand_.result.load() != Errand::under_way ||
-        is_empty(inward_.file) || is_halted(process_, errand_.thread.load())) {
+        is_empty(inward_.file) || is_halted(process_, errand_.thread.load(), state_file_)) {
       return;
     }
     sleep_on(errand_.answered, answered, courier_patience);

@@ -39,7 +39,8 @@ class CourierLine {
   static constexpr std::size_t least_bytes = 48 * kibibyte;
   /// The agent takes far longer to copy short blocks itself, so it waits this long for a courier.
   static constexpr Duration packing_patience = 30ms;
-  /// Two pipes and a sink, and two more while a pipe is being opened.
+  /// Two pipes and a sink, and two more while a pipe is being opened. One of those is later the
+  /// courier's state file.
   static constexpr std::size_t descriptors = 5;
 
   struct Moved {
@@ -126,6 +127,7 @@ class CourierLine {
   Pipe outward_;
   Pipe inward_;
   Descriptor sink_;
+  Descriptor state_file_;  ///< The courier's `stat` in /proc, from before its first errand.
 
   Claim claim_;
   std::uint32_t asked_ = 0;

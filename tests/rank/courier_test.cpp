@@ -5,6 +5,7 @@
 #include <linux/userfaultfd.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -305,6 +306,40 @@ TEST_F(Couriers, OneThatIsStoppedOnTheBrinkOfItsCallIsDisarmed) {
   EXPECT_TRUE(moved.value().placed);
   EXPECT_EQ(landed, data);
   EXPECT_EQ(errand.length, 0U);
+}
+
+TEST_F(Couriers, AStoppedOneIsNotWaitedForThoughNoDescriptorIsFree) {
+  const pid_t child = ::fork();
+  if (child == 0) std::_Exit(::raise(SIGSTOP));
+  ASSERT_EQ(::waitpid(child, nullptr, WUNTRACED), child);
+  ipc::Errand& errand = channel->errands[0];
+  errand.thread = child;
+  errand.result = ipc::Errand::under_way;
+  line = CourierLine::open(errand, child, memory);
+  EXPECT_EQ(os::send_some(sockets.near, data), length);
+  std::atomic<bool> has_returned = false;
+  bool was_in_time = false;
+  std::atomic<bool> is_watching = false;
+  std::jthread watcher([&] {
+    const Instant limit = Clock::now() + 10s;
+    for (is_watching = true; !has_returned && Clock::now() < limit;) ::usleep(1000);
+    was_in_time = has_returned;
+    ::kill(child, SIGKILL);
+    ::waitpid(child, nullptr, 0);
+  });
+  while (!is_watching) std::this_thread::yield();
+
+  rlimit usual{};
+  ::getrlimit(RLIMIT_NOFILE, &usual);
+  // With a limit of 0, `poll` would fail too.
+  const rlimit none_free{1, usual.rlim_max};
+  const Descriptor lowest(::dup(sockets.near.get()));
+  ::setrlimit(RLIMIT_NOFILE, &none_free);
+  std::ignore = line->receive(sockets.far, extent(landed));
+  ::setrlimit(RLIMIT_NOFILE, &usual);
+  has_returned = true;
+  watcher.join();
+  EXPECT_TRUE(was_in_time);
 }
 
 TEST_F(Couriers, AStoppedRankIsWaitedForOnlyOnce) {

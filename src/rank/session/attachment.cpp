@@ -9,6 +9,7 @@
 
 #include "base/invariant.hpp"
 #include "bootstrap/environment.hpp"
+#include "ipc/call_filter.hpp"
 #include "ipc/local_socket.hpp"
 #include "ipc/memory_map.hpp"
 #include "rank/layout/bindings.hpp"
@@ -134,6 +135,7 @@ class Attempt {
     wire::AttachChallenge challenge;
     if (auto received = receive(writable_bytes_of(challenge)); !received) return received;
     if (challenge.wire_version != wire::version) return judge(wire::AttachRefusal::wrong_version);
+    agent_process_ = challenge.agent_process;
     // This fails where there is no Yama, and then nothing needs allowing.
     ::prctl(PR_SET_PTRACER, tracer_for(challenge.agent_process), 0, 0, 0);
 
@@ -189,6 +191,7 @@ class Attempt {
   }
 
   void start_couriers(std::span<Descriptor> pipes) {
+    if (pipes.empty() || !ipc::survives_splicing(agent_process_)) return;
     for (ipc::Errand& errand : made_.channel().errands) {
       if (pipes.size() < 2) return;
       made_.couriers.push_back(
@@ -216,6 +219,7 @@ class Attempt {
   const bootstrap::Placement& placement_;
   const SharedMemory memory_;
   const AttachOptions options_;
+  pid_t agent_process_ = 0;
   Duration waited_{};
   const Nonce nonce_ = random_value<Nonce>();
   std::vector<Descriptor> received_;

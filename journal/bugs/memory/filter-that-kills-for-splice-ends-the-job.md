@@ -1,0 +1,13 @@
+# A seccomp filter that kills for splice ended the job
+
+**How it showed.** The agent died of `SIGSYS` as the first rank joined. With the filter on the ranks alone, a rank died at its first block.
+
+**Found by.** The developers, who had listed it as a limit.
+
+**Cause.** The agent found out whether it may splice by trying, and the rank did not ask.
+
+**Fix.** Under a filter, a child process tries both calls first, and there are no couriers unless it survives. A rank is spared that if it has as many filters as its agent, as in a container. A filter that is put on all threads after the join, or a different one of the same count, is not noticed.
+
+**Cost.** One fork for an agent under a filter, and one at each join for a rank with a filter of its own.
+
+**Test.** The case of this name.

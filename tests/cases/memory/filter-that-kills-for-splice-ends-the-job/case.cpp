@@ -1,0 +1,38 @@
+// With arguments, it runs them under the filter. Without, it is a rank that moves some blocks.
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <orrery/orrery.hpp>
+#include <vector>
+
+using namespace orrery;
+
+int main(int count, char** arguments) {
+  if (count > 1) {
+    sock_filter steps[]{
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_splice, 2, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_vmsplice, 1, 0),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+    };
+    const sock_fprog program{std::size(steps), steps};
+    if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+        prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0)
+      execvp(arguments[1], arguments + 1);
+    return 2;
+  }
+  const Job job = Job::join().value();
+  const Group world = job.world();
+  for (char round = 1; round <= 4; ++round) {
+    std::vector<char> block(8 << 20, world.rank().value == 0 ? round : 0);
+    (world.rank().value == 0 ? world.send(Rank{1}, Tag{0}, std::span{block})
+                             : world.receive(Rank{0}, Tag{0}, std::span{block}))
+        .wait()
+        .value();
+    if (block != std::vector<char>(block.size(), round)) return 1;
+  }
+}
