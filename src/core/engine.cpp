@@ -174,6 +174,7 @@ void Engine::tick() {
   start_held_operations();
   link_watchdog_.tick(elapsed, gap - elapsed);
   puller_.tick(elapsed);
+  take_back_memory();
   accesses_.retry_busy();
   admission_.tick();
   pair_broker_.tick();
@@ -183,6 +184,24 @@ void Engine::tick() {
   collector_.ask_again();
   sweeper_.tick();
   endpoints_.copies().trim();
+}
+
+/// A withdrawal, a leave or a drop waits for the slices of its memory, and those may wait for
+/// another rank's slow page or for a bad link.
+void Engine::take_back_memory() {
+  if (puller_.has_stuck_slices()) {
+    // If a send has ended by its rank's loss, that must be the cause which its receive gets.
+    read_all_of_own_stream();
+    puller_.abort_stuck_leftovers(
+        [&](wire::SequenceNumber send) { return sender_.offers(directory_.self(), send); });
+  }
+  sender_.end_overdue_drops();
+  const std::set<Key> overdue = regions_.overdue();
+  if (overdue.empty()) return;
+  puller_.end_writes_to(overdue);
+  for (const wire::MachineId reader : responder_.readers_of(overdue)) {
+    if (reader != directory_.self().id) links_.reconnect(directory_[reader]);
+  }
 }
 
 void Engine::ask_again() {

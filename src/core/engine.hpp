@@ -159,7 +159,10 @@ class Engine final : LinkObserver {
     if (Endpoint* target = puller_.released(slice)) lifecycle_.note_landing(*target);
   }
   /// A copy within this machine waits for memory. It will still land.
-  void slice_is_stuck(wire::SliceId slice) { puller_.note_stuck(slice); }
+  void slice_is_stuck(wire::SliceId slice) {
+    puller_.note_stuck(slice);
+    responder_.note_stuck(slice);
+  }
   /// With `try_again`, nothing of the slice has been copied.
   void slice_landed(wire::MachineId machine, wire::SliceId slice, Cause cause,
                     bool source_registered) {
@@ -216,6 +219,7 @@ class Engine final : LinkObserver {
   void tick();
   bool read_own_stream(BatchLimit& batch_limit);
   void read_all_of_own_stream();
+  void take_back_memory();
   /// For the fetches that a slow page of their source has had refused.
   void ask_again();
 

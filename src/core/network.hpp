@@ -106,7 +106,7 @@ class Network {
   /// Whether a region's registration has completed. The engine is flushed when it does. A slice
   /// may be posted before its own has completed, and then waits in the network.
   virtual bool is_ready(MemoryKey /*key*/) { return true; }
-  /// Every slice with this key has been reported or dropped by now.
+  /// Every slice with this key has been reported, dropped or said to be stuck by now.
   virtual void deregister_memory(MemoryKey key) = 0;
 
   // Bulk transfers.

@@ -4,8 +4,10 @@
 
 **Found by.** The independent test of transfers between machines, by a model.
 
-**Likely cause.** By reading: only an abort at the target recalls slices (Puller::abort). Sender::abort_one leaves a send `draining` until its loans are back, and for a leaver, Puller::note_left (src/core/transfer/puller_aborts.cpp) recalls nothing, while RankLifecycle::end_remote_transfers skips its own machine. Between machines the send is `lent`, and so waits for an answer that the receiver gives only once its stranded slice has been released.
+**Cause.** As the finder read it, only an abort at the target recalls slices (Puller::abort). Sender::abort_one leaves a send `draining` until its loans are back, and for a leaver, Puller::note_left (src/core/transfer/puller_aborts.cpp) recalls nothing, while RankLifecycle::end_remote_transfers skips its own machine. Between machines the send is `lent`, and so waits for an answer that the receiver gives only once its stranded slice has been released.
 
-**Fix.** None has been tried. The finder's idea: Recall a source's local slices when it leaves or its send is abandoned, as PeerFailures::lose does for a loss. Tell a remote receiver of a lent send's abandonment, or forget `lent` once the lanes have been replaced.
+**Fix.** Within a machine, [the rule for withdrawals](withdrawal-waits-for-another-ranks-slow-page.md) covers leaves and drops. Between machines, a dropped send waits for 2.5 s, as a dropped receive does. Its connection is then replaced, and it ends. Pages that have left may still land, but that receive is never confirmed, and fails.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** One new connection for such a drop. The contract's [exception for late reads](lent-pages-are-read-after-a-failed-send.md) now applies to it too.
+
+**Test.** The case of this name.

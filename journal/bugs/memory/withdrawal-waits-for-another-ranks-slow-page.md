@@ -4,8 +4,12 @@
 
 **Found by.** The independent test of transfers between machines, by a model.
 
-**Likely cause.** Regions::advance (src/core/transfer/regions.cpp) waits for the region's holds, and the stuck slice has one, from Responder::borrow or Puller::start. Engine::execute(WithdrawCommand) cancels only small accesses, and recalls no slice.
+**Cause.** Regions::advance (src/core/transfer/regions.cpp) waits for the region's holds, and the stuck slice has one, from Responder::borrow or Puller::start. Engine::execute(WithdrawCommand) cancels only small accesses, and recalls no slice.
 
-**Fix.** None has been tried. The finder's idea: At a withdrawal, abort this machine's pulls that have that key with `bad_key`. Puller::abort recalls their slices, which frees the end that the lane is not waiting for.
+**Fix.** At each tick, `Engine::take_back_memory` looks at the slices that a lane has reported as stuck. If the region of one is closing, or its send has ended, the transfer is aborted. That recalls the slice, which frees the end that the lane is not waiting for. It is one rule for withdrawals, leaves and drops, and each now takes about 50 ms.
 
-**Test.** The case of this name, which is marked as open.
+Aborting every local transfer at the withdrawal was not chosen, since those that are about to finish would fail for nothing.
+
+**Cost.** The stuck read or write fails with `bad_key`, as it already did if it had another slice to ask for.
+
+**Test.** The case of this name.

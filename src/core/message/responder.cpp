@@ -157,6 +157,7 @@ void Responder::interrupt(wire::MachineId machine) {
       continue;
     }
     ++source.owner->stranded_slices;
+    unpin(source);
     make_local(source);
     stranded_.emplace(slice_ack, source);
   }
@@ -169,6 +170,26 @@ void Responder::collect_readers(const Endpoint& endpoint,
       if (source.owner == &endpoint) machines.insert(machine);
     }
   }
+}
+
+std::set<wire::MachineId> Responder::readers_of(const std::set<Key>& keys) const {
+  std::set<wire::MachineId> machines;
+  for (const auto& [machine, sources] : on_lanes_) {
+    for (const auto& [slice_ack, source] : sources) {
+      if (keys.contains(source.key)) machines.insert(machine);
+    }
+  }
+  return machines;
+}
+
+void Responder::note_stuck(wire::SliceId slice) {
+  for (auto& [slice_ack, source] : on_lanes_[directory_.self().id]) {
+    if (source.slice == slice) unpin(source);
+  }
+}
+
+void Responder::unpin(Source& source) {
+  if (std::exchange(source.pinned, false)) pins_.unpin(*source.owner->session, source.memory);
 }
 
 tl::expected<Responder::Source, Cause> Responder::borrow(Machine& machine,
@@ -219,6 +240,7 @@ void Responder::send_on_lane(Machine& machine, const wire::FetchFrame& frame, So
   } else if (job.registered) {
     job.keys = {regions_.memory_key(source.key)};
   }
+  source.slice = frame.slice;
   on_lanes_[machine.id].emplace(job.slice_ack, source);
   egress_.offer(machine, job, frame);
 }

@@ -44,6 +44,10 @@ class Responder final : CopyClient {
   void interrupt(wire::MachineId machine);
   /// Adds the machines whose lanes have yet to read a slice of the endpoint's memory.
   void collect_readers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
+  /// The machines whose lanes have yet to read a slice of one of those regions.
+  [[nodiscard]] std::set<wire::MachineId> readers_of(const std::set<Key>& keys) const;
+  /// The slice, for this machine, gives up its pins, for which another rank's region may wait.
+  void note_stuck(wire::SliceId slice);
 
  private:
   /// Memory that is kept valid for a slice: part of a parked operation's buffer, or of a region.
@@ -54,6 +58,7 @@ class Responder final : CopyClient {
     Key key;
     bool pinned = false;
     bool is_local = false;  ///< Whether only this machine's memory keeps it, and no connection.
+    wire::SliceId slice;    ///< Set once it is on a lane.
   };
 
   /// A fetch whose bytes are being read for the control stream.
@@ -74,6 +79,7 @@ class Responder final : CopyClient {
   void send_in_stream(const Read& read, ByteView bytes);
   void send_on_lane(Machine& machine, const wire::FetchFrame& frame, Source source);
   tl::expected<Source, Cause> borrow(Machine& machine, const wire::FetchFrame& frame);
+  void unpin(Source& source);
   void make_local(Source& source);
   void give_back(const Source& source);
 

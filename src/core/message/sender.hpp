@@ -67,6 +67,8 @@ class Sender {
   bool is_clear(wire::PeerId peer);
   /// Stops a send from waiting for its receive.
   void abandon(PoolIndex index);
+  /// Such sends wait only so long for their slices, which then go with their connection.
+  void end_overdue_drops();
   /// Ends a send of MPI's with `cancelled`, unless it has matched or its bytes are delivered.
   void recall(PoolIndex index);
   /// How many abandoned or recalled sends of that endpoint still take up a place here.
@@ -100,6 +102,8 @@ class Sender {
   [[nodiscard]] bool is_on_offer(PoolIndex loan) const {
     return operations_[loan].stage == Stage::parked && operations_[loan].doom == Cause::none;
   }
+  /// The same for any send or write to that machine.
+  [[nodiscard]] bool offers(const Machine& machine, wire::SequenceNumber sequence);
   /// The loan now waits only for the rank's memory, so no new connection would end it sooner.
   void note_local_loan(PoolIndex loan) { ++operations_[loan].local_loans; }
   /// The buffer of a loan could not be read.
@@ -373,6 +377,15 @@ class Sender {
   BacklogGrace remote_grace_;
   Place next_place_ = 0;
   std::vector<std::uint32_t> abandoned_;  ///< By the sender's slot.
+
+  /// A send to another machine that was abandoned while it was being fetched.
+  struct Drop {
+    PoolIndex index;
+    wire::PeerId peer;
+    wire::SequenceNumber sequence;
+    Instant at;
+  };
+  std::deque<Drop> drops_;
 };
 
 }  // namespace orrery::core

@@ -138,6 +138,12 @@ std::optional<std::pair<wire::RequestId, wire::Extent>> Sender::waiting_send(
   return std::pair{send.report.request, send.buffer};
 }
 
+bool Sender::offers(const Machine& machine, wire::SequenceNumber sequence) {
+  const Route& route = route_to(machine.id);
+  const auto parked = route.parked.find(sequence.value);
+  return parked != route.parked.end() && is_on_offer(parked->second);
+}
+
 void Sender::await_collection(PoolIndex operation) {
   operations_[operation].lent = true;
   ++operations_[operation].collections;
@@ -155,12 +161,35 @@ void Sender::abandon(PoolIndex index) {
   Outgoing& operation = operations_[index];
   const auto* envelope = std::get_if<wire::EnvelopeFrame>(&operation.frame);
   if (envelope == nullptr || operation.doom != Cause::none) return;
+  const wire::PeerId peer = operation.report.peer;
+  if ((operation.lent || operation.loans > 0) && peer.machine != directory_.self().id)
+    drops_.push_back({index, peer, operation.sequence, environment_.now});
   if (operation.stage > Stage::undecided) return abort_one(index, Cause::cancelled);
   set_abandoned(operation, true);
   operation.doom = Cause::cancelled;
   // A failed collective needs no outcome of its sends, and its error must not wait for their links.
   if (operation.stage != Stage::sent || envelope->context.value >= wire::private_contexts)
     end_request(operation, operation.doom);
+}
+
+void Sender::end_overdue_drops() {
+  while (!drops_.empty() && environment_.now - drops_.front().at >= timing::patience_after_drop) {
+    const Drop drop = drops_.front();
+    drops_.pop_front();
+    const auto waits_for_peer = [&] {
+      const Outgoing& send = operations_[drop.index];
+      return send.endpoint != nullptr && send.report.peer == drop.peer &&
+             send.sequence == drop.sequence &&
+             (send.stage == Stage::draining || send.doom != Cause::none) &&
+             (send.loans > send.local_loans ||
+              (send.stage == Stage::parked && send.lent && send.collections == 0));
+    };
+    if (drop.index >= operations_.extent() || !waits_for_peer()) continue;
+    Machine& machine = directory_[drop.peer.machine];
+    if (machine.link.connection == ConnectionState::up) links_.reconnect(machine);
+    // Pages that have left may still land, but their receive is never confirmed.
+    if (waits_for_peer()) forsake_one(drop.index, Cause::cancelled);
+  }
 }
 
 void Sender::recall(PoolIndex index) {

@@ -127,8 +127,10 @@ bool Puller::receive_shared(Machine& machine, const wire::DataFrame& frame, Byte
 void Puller::note_stuck(wire::SliceId id) {
   Route& route = route_from(directory_.self().id);
   const auto found = route.slices.find(id);
-  if (found != route.slices.end() && route.stuck.insert(id).second)
-    ingress_.settled(route.source, found->second.range.length);
+  if (found == route.slices.end() || !route.stuck.insert(id).second) return;
+  ingress_.settled(route.source, found->second.range.length);
+  unpin(found->second);
+  found->second.pinned = false;
 }
 
 void Puller::put_off(Route& route, wire::SliceId id) {

@@ -13,6 +13,8 @@
 // its transfer can't end. A transfer rests while the memory at either end can take no more slices.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "core/link/links.hpp"
 #include "core/message/machine_lists.hpp"
 #include "core/pacing/fair_queue.hpp"
@@ -62,7 +64,7 @@ class Puller final : CopyClient {
                       SharedBytes shared);
   void landed(Machine& machine, wire::SliceId slice, Cause cause, bool source_registered);
 
-  /// The slice, from this machine, gives up its share of the window. Until it has landed, no other
+  /// The slice, from this machine, gives up its pins and its window. Until it has landed, no other
   /// between its two endpoints is asked for.
   void note_stuck(wire::SliceId id);
   /// Returns the endpoint that the slice was stranded in, or null if it was not.
@@ -112,6 +114,12 @@ class Puller final : CopyClient {
   /// If its process dies now, with slices still to be read, there will be no news of that. The
   /// transfers that have more to ask for fail.
   void note_left(wire::PeerId source);
+  [[nodiscard]] bool has_stuck_slices() const;
+  /// Aborts the transfers with a stuck slice whose send or region has ended, which frees the end
+  /// that the lane is not waiting for. `is_on_offer` is asked about this machine's sends.
+  void abort_stuck_leftovers(absl::FunctionRef<bool(wire::SequenceNumber)> is_on_offer);
+  /// The writes to those regions end without the slices that are on their way.
+  void end_writes_to(const std::set<Key>& keys);
 
   [[nodiscard]] std::size_t size() const { return transfers_.size(); }
   [[nodiscard]] bool empty() const { return transfers_.empty(); }
@@ -265,6 +273,7 @@ class Puller final : CopyClient {
   void leave_window(Route& route, wire::SliceId id, const Slice& slice);
   /// For a write on a lane, returns how much of it has been stored.
   std::uint64_t let_go_of_memory(wire::SliceId id, const Slice& slice);
+  void unpin(const Slice& slice);
   void keep_as_gap(const Slice& slice, std::uint64_t stored);
 
   /// Frees what the slice holds, and returns what `let_go_of_memory` does.

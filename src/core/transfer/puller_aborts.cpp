@@ -160,6 +160,51 @@ void Puller::note_left(wire::PeerId source) {
   }
 }
 
+bool Puller::has_stuck_slices() const {
+  const auto route = routes_.find(directory_.self().id);
+  return route != routes_.end() && !route->second.stuck.empty();
+}
+
+void Puller::abort_stuck_leftovers(absl::FunctionRef<bool(wire::SequenceNumber)> is_on_offer) {
+  const Route& route = route_from(directory_.self().id);
+  std::set<PoolIndex> stuck;
+  for (const wire::SliceId id : route.stuck) stuck.insert(route.slices.at(id).transfer);
+  for (const PoolIndex index : stuck) {
+    const Transfer& transfer = transfers_[index];
+    const Pull& pull = transfer.pull;
+    if (transfer.awaits_death_notice) continue;
+    if (pull.purpose != Pull::Purpose::receive && !regions_.is_open(pull.key)) {
+      abort(std::vector{index}, source_has_left(transfer) ? Cause::peer_left : Cause::bad_key);
+    } else if (pull.purpose != Pull::Purpose::read && !is_on_offer(pull.sequence)) {
+      abort(std::vector{index}, Cause::message_withdrawn);
+    }
+  }
+}
+
+void Puller::end_writes_to(const std::set<Key>& keys) {
+  const auto is_meant = [&](PoolIndex index) {
+    const Pull& pull = transfers_[index].pull;
+    return pull.endpoint != nullptr && pull.purpose == Pull::Purpose::write &&
+           keys.contains(pull.key) && !transfers_[index].awaits_death_notice;
+  };
+  std::vector<PoolIndex> writes;
+  std::set<wire::PeerId> origins;
+  for (PoolIndex index = 0; index < transfers_.extent(); ++index) {
+    if (!is_meant(index)) continue;
+    writes.push_back(index);
+    origins.insert(transfers_[index].pull.report.peer);
+  }
+  abort(writes, Cause::bad_key);
+  for (const wire::PeerId origin : origins) {
+    Route& route = route_from(origin.machine);
+    for (auto next = route.slices.begin(); next != route.slices.end();) {
+      const auto& [id, slice] = *next++;
+      if (slice.in_stream && is_meant(slice.transfer)) settle(route, id, Cause::bad_key);
+    }
+    if (directory_[origin.machine].link.connection == ConnectionState::up) fence_writes(origin);
+  }
+}
+
 bool Puller::source_has_left(const Transfer& transfer) const {
   const Member* source = directory_.find(transfer.pull.report.peer);
   return source != nullptr && source->state == wire::MemberState::left;

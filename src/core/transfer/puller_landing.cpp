@@ -70,7 +70,9 @@ void Puller::strand_slices(const Machine& machine) {
 /// For a slice that the host has just dropped.
 bool Puller::strand_if_in_use(Route& route, wire::SliceId id) {
   if (!environment_.network.still_stores(id)) return false;
-  const Slice& slice = stranded_.insert(route.slices.extract(id)).position->second;
+  Slice& slice = stranded_.insert(route.slices.extract(id)).position->second;
+  unpin(slice);
+  slice.pinned = false;
   leave_window(route, id, slice);
   Transfer& transfer = transfers_[slice.transfer];
   ++transfer.landing;
@@ -111,10 +113,15 @@ void Puller::leave_window(Route& route, wire::SliceId id, const Slice& slice) {
   if (transfer.takes_one_turn()) route.short_bytes -= slice.range.length;
 }
 
-std::uint64_t Puller::let_go_of_memory(wire::SliceId id, const Slice& slice) {
+void Puller::unpin(const Slice& slice) {
   const Pull& pull = transfers_[slice.transfer].pull;
   if (slice.pinned)
     pins_.unpin(*pull.endpoint->session, pull.target.part(slice.range.offset, slice.range.length));
+}
+
+std::uint64_t Puller::let_go_of_memory(wire::SliceId id, const Slice& slice) {
+  unpin(slice);
+  const Pull& pull = transfers_[slice.transfer].pull;
   const bool is_guarded = !slice.in_stream && pull.purpose == Pull::Purpose::write;
   return is_guarded ? environment_.network.take_stored_bytes(id) : 0;
 }

@@ -36,7 +36,17 @@ void Regions::withdraw(Endpoint& owner, const wire::WithdrawCommand& command) {
   }
   found->second.stage = Stage::closing;
   found->second.request = command.request;
+  found->second.withdrawn_at = environment_.now;
   waiting_.push_back(command.key);
+}
+
+std::set<Key> Regions::overdue() const {
+  std::set<Key> keys;
+  for (const Key key : waiting_) {
+    const std::optional<Instant> since = regions_.at(key.value).withdrawn_at;
+    if (since && environment_.now - *since >= timing::patience_after_drop) keys.insert(key);
+  }
+  return keys;
 }
 
 void Regions::withdraw_all(Endpoint& owner) {

@@ -34,7 +34,12 @@ class Regions {
     ORRERY_INVARIANT(regions_.at(key.value).holds > 0);
     --regions_.at(key.value).holds;
   }
-  [[nodiscard]] bool is_open(Key key) const { return regions_.at(key.value).stage == Stage::open; }
+  [[nodiscard]] bool is_open(Key key) const {
+    const auto found = regions_.find(key.value);
+    return found != regions_.end() && found->second.stage == Stage::open;
+  }
+  /// Those whose withdrawal has waited as long as a drop does.
+  [[nodiscard]] std::set<Key> overdue() const;
   /// For a region that is open or held.
   [[nodiscard]] MemoryKey memory_key(Key key) const {
     return regions_.at(key.value).memory_key.value();
@@ -59,6 +64,7 @@ class Regions {
     std::optional<MemoryKey> memory_key;     ///< Set once it has its share of the pin budget.
     std::optional<wire::RequestId> request;  ///< The one that waits for this stage to end.
     std::uint32_t holds = 0;
+    std::optional<Instant> withdrawn_at;
   };
 
   bool advance(Key key);
