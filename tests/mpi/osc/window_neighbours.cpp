@@ -29,7 +29,11 @@ MPI_Win make_window(char** memory) {
 template <typename Number>
 void count_together(MPI_Win window, MPI_Datatype type, MPI_Aint at) {
   constexpr int count = 333;
+#ifdef __SANITIZE_THREAD__
   constexpr int rounds = 60;
+#else
+  constexpr int rounds = 300;
+#endif
   const std::vector<Number> ones(count, 1);
   std::vector<Number> old(count);
   std::vector<double> sums(count);
