@@ -24,9 +24,8 @@ target_compile_definitions(orrery-mpi PRIVATE ORRERY_OPEN_MPI_BUILD=${open_mpi_d
 target_compile_options(orrery-mpi PRIVATE $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mcx16>)
 # They also spin on a volatile bool. With this check g++ reads that only once, and spins for ever.
 target_compile_options(orrery-mpi PRIVATE -fno-sanitize=bool)
-# These files rely on Open MPI to order threads, which the thread sanitizer does not see it do.
-set_source_files_properties(completion.cpp coll/inherited.cpp
-                            PROPERTIES COMPILE_OPTIONS -fno-sanitize=thread)
+# This file has only Open MPI's inline code, which orders threads in ways that the sanitizer can't see.
+set_source_files_properties(completion.cpp PROPERTIES COMPILE_OPTIONS -fno-sanitize=thread)
 # That sanitizer crashes on a store into code.
 set_source_files_properties(machine_code.cpp PROPERTIES COMPILE_OPTIONS -fno-sanitize=thread)
 target_link_options(orrery-mpi PRIVATE LINKER:--no-undefined

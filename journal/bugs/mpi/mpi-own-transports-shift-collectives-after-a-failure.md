@@ -6,6 +6,9 @@
 
 **Cause.** The notice of a failed or skipped collective goes through Orrery's messaging component, which is not in use there.
 
-**Fix.** None yet. [The fix over Orrery](mpi-collective-without-memory-shifts-all-later-ones.md) left these transports as they were.
+**Fix.** The members compare their refused calls as [over Orrery](mpi-wrong-send-count-hangs-or-spoils-a-collective.md), with notices on a reserved tag of the world. If they differ, each cancels the receives of the collective that it is in, and drops what the others send, so that all return with an error.
+At first `MPI_Alltoall` still hung, as it uses persistent receives, and so did a window that had failed for a death, whose notice to the dead rank never left. A nonblocking collective has too many tags to drop its messages, and beside other threads a request may be used again while it is cancelled. There, and on an intercommunicator, the job is ended with a message instead.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** On these transports, each collective and each receive passes through one more function, and the world has one wildcard receive posted. That was not timed.
+
+**Test.** The case of this name, and `MpiCollectivesOnOpenMpi.ABlockingCallThatOneMemberIsRefusedFailsThemAtAll`.

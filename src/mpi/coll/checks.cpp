@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "mpi/coll/supervisor.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/pml/reports.hpp"
 
@@ -60,8 +61,24 @@ int checked(Arguments... arguments) {
 }
 
 template <auto entry, typename... Arguments>
+int supervised(Arguments... arguments) {
+  constexpr bool blocking = !(std::is_same_v<Arguments, MPI_Request*> || ...);
+  MPI_Comm comm = std::get<MPI_Comm>(std::tuple(arguments...));
+  const auto call = coll::Module::of(comm).unsupervised.*entry;
+  coll::Supervisor* supervisor = coll::Supervisor::instance;
+  if (supervisor == nullptr) return call(arguments...);
+  if (!supervisor->enter(comm, blocking, is_landmark<entry>)) return MPI_ERR_OTHER;
+  const int error = call(arguments...);
+  if (blocking && !supervisor->leave(comm)) return MPI_ERR_OTHER;
+  if (error != MPI_SUCCESS) pml::note_finished_collective();
+  return error;
+}
+
+template <auto entry, typename... Arguments>
 void replace(int (*&function)(Arguments...)) {
-  if (function != nullptr) function = checked<entry, Arguments...>;
+  if (function == nullptr) return;
+  function = pml::Messenger::instance != nullptr ? checked<entry, Arguments...>
+                                                 : supervised<entry, Arguments...>;
 }
 
 template <auto... entries>
@@ -71,8 +88,9 @@ void check(Table& table) {
 
 }  // namespace
 
-void check_collectives(MPI_Comm comm) {
-  pml::Communicator::of(comm)->unchecked_collectives = *comm->c_coll;
+void check_collectives(MPI_Comm comm, coll::Module& module) {
+  (pml::Messenger::instance != nullptr ? pml::Communicator::of(comm)->unchecked_collectives
+                                       : module.unsupervised) = *comm->c_coll;
   check<ORRERY_FORMS(allgather), ORRERY_FORMS(allgatherv), ORRERY_FORMS(allreduce),
         ORRERY_FORMS(alltoall), ORRERY_FORMS(alltoallv), ORRERY_FORMS(alltoallw),
         ORRERY_FORMS(barrier), ORRERY_FORMS(bcast), ORRERY_FORMS(exscan), ORRERY_FORMS(gather),

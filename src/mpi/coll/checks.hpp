@@ -4,11 +4,11 @@
 // And a new communicator's number is sought again for ever unless a collective refuses to start.
 #pragma once
 
-#include "mpi/open_mpi.hpp"
+#include "mpi/coll/module.hpp"
 
 namespace orrery::mpi {
 
 /// Puts a check around each of the collectives that Open MPI has chosen for the communicator.
-void check_collectives(MPI_Comm comm);
+void check_collectives(MPI_Comm comm, coll::Module& module);
 
 }  // namespace orrery::mpi

@@ -4,6 +4,7 @@
 #include "mpi/coll/gather.hpp"
 #include "mpi/coll/ports.hpp"
 #include "mpi/coll/request.hpp"
+#include "mpi/coll/supervisor.hpp"
 #include "mpi/coll/table.hpp"
 #include "mpi/modex.hpp"
 #include "mpi/pml/messenger.hpp"
@@ -57,8 +58,10 @@ mca_coll_base_module_t* offer_module(MPI_Comm /*comm*/, int* priority) {
     if (pml::Messenger::instance != nullptr) {
       // This is the last step in the making of a communicator.
       pml::Communicator::of(comm)->failures_after_making = pml::Messenger::instance->failures();
-      check_collectives(comm);
+    } else {
+      coll::Supervisor::add(comm, *static_cast<coll::Module*>(self));
     }
+    check_collectives(comm, *static_cast<coll::Module*>(self));
     // Open MPI now enters the module beside this collective, which is where `Module::of` finds it.
     self->coll_ialltoall = comm->c_coll->coll_ialltoall;
     return OMPI_SUCCESS;

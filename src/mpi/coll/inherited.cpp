@@ -2,6 +2,8 @@
 
 #include <atomic>
 
+#include "mpi/completion.hpp"
+
 namespace orrery::mpi::coll {
 namespace {
 
@@ -9,13 +11,18 @@ namespace {
 /// a component that the user has chosen, is left alone.
 std::atomic<ompi_request_free_fn_t> free_as_open_mpi_does = nullptr;
 
+/// Open MPI's free list passes a request from thread to thread. This shows the thread sanitizer
+/// that order.
+std::atomic<unsigned> hand_overs = 0;
+
 /// Open MPI uses a request again, so it gets its own function back.
 int free_with_communicator(MPI_Request* handle) {
   MPI_Request request = *handle;
-  if (!REQUEST_COMPLETE(request)) return MPI_ERR_REQUEST;
+  if (!has_ended(request)) return MPI_ERR_REQUEST;
   MPI_Comm comm = request->req_mpi_object.comm;
-  request->req_free = free_as_open_mpi_does;
-  const int error = ompi_request_free(handle);
+  const ompi_request_free_fn_t own_free = request->req_free = free_as_open_mpi_does;
+  hand_overs.fetch_add(1, std::memory_order_release);
+  const int error = own_free(handle);
   OBJ_RELEASE(comm);
   return error;
 }
@@ -24,6 +31,7 @@ int free_with_communicator(MPI_Request* handle) {
 
 /// A collective that has nothing to do gives a request of another type.
 void keep_communicator(MPI_Request request) {
+  static_cast<void>(hand_overs.load(std::memory_order_acquire));
   if (request->req_type != OMPI_REQUEST_COLL) return;
   ompi_request_free_fn_t known = nullptr;
   const bool is_first = free_as_open_mpi_does.compare_exchange_strong(known, request->req_free);

@@ -2,14 +2,19 @@
 
 #include <memory>
 
+#include "mpi/coll/supervisor.hpp"
+
 namespace orrery::mpi::coll {
 namespace {
 
 void construct(Module* module) {
   std::construct_at(&module->reserved_tags);
+  std::construct_at(&module->standing);
 }
 
 void destruct(Module* module) {
+  Supervisor::remove(*module);
+  std::destroy_at(&module->standing);
   std::destroy_at(&module->reserved_tags);
 }
 

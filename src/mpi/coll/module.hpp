@@ -1,14 +1,30 @@
 // What the component keeps for each communicator.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 
 #include "mpi/open_mpi.hpp"
+#include "mpi/pml/skipped_calls.hpp"
 
 namespace orrery::mpi::coll {
 
 using Table = mca_coll_base_comm_coll_t;
+
+/// For the Supervisor, under its lock.
+struct Standing {
+  [[nodiscard]] std::size_t size() const {
+    return ompi_comm_size(comm) + ompi_comm_remote_size(comm);
+  }
+
+  MPI_Comm comm = nullptr;
+  std::uint64_t identity = 0;  ///< The same at every member.
+  pml::SkippedCalls skipped_calls;
+  bool has_skipped_request = false;  ///< Whether any member has skipped a call that doesn't block.
+  bool has_differed = false;         ///< By another member's word.
+  std::atomic<bool> is_broken = false;
+};
 
 struct Module : mca_coll_base_module_t {
   /// Open MPI releases it with the communicator.
@@ -24,8 +40,11 @@ struct Module : mca_coll_base_module_t {
   /// Over Orrery, the mended ones that are made of messages. They get the calls that aren't routed
   /// to Orrery's collectives.
   Table of_messages;
+  /// On Open MPI's own transports, the mended ones, around which the Supervisor's checks are put.
+  Table unsupervised;
   /// How many tags have been reserved, for each root that `Schedule::reserve_channel` was given.
   std::map<int, std::uint32_t> reserved_tags;
+  Standing standing;
 };
 
 }  // namespace orrery::mpi::coll

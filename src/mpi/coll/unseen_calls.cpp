@@ -11,6 +11,7 @@
 
 #include "mpi/coll/request.hpp"
 #include "mpi/coll/roll_call.hpp"
+#include "mpi/coll/supervisor.hpp"
 #include "mpi/exports.hpp"
 
 namespace orrery::mpi::coll {
@@ -74,10 +75,23 @@ int stand_in(MPI_Comm comm, Mode mode, MPI_Request* request) {
   return MPI_SUCCESS;
 }
 
+/// On Open MPI's own transports, an empty call is only counted.
+int count_success(MPI_Comm comm, bool is_landmark, const auto& call) {
+  if (ompi_comm_invalid(comm)) return call();
+  const pml::SkippedCalls& counts = Module::of(comm).standing.skipped_calls;
+  const std::uint64_t calls = counts.calls();
+  const int error = call();
+  if (error == MPI_SUCCESS && counts.calls() == calls)
+    Supervisor::instance->enter(comm, false, is_landmark);
+  return error;
+}
+
 template <auto has_nothing, bool is_landmark = false>
 constexpr auto watch = []<typename... Arguments>(auto original, Arguments... arguments) {
   const std::tuple all(arguments...);
   MPI_Comm comm = std::get<MPI_Comm>(all);
+  if (Supervisor::instance != nullptr)
+    return count_success(comm, is_landmark, [&] { return original(arguments...); });
   constexpr bool has_request = (std::is_same_v<Arguments, MPI_Request*> || ...);
   if (!has_request && pml::Messenger::instance != nullptr && !ompi_comm_invalid(comm))
     ++pml::Communicator::of(comm)->blocking_calls;

@@ -6,7 +6,7 @@
 
 namespace orrery::mpi::coll {
 
-/// For a job over Orrery. Returns whether that worked.
+/// Returns whether that worked.
 bool watch_unseen_calls();
 
 /// Makes a call that is collective on `comm`, which may be any handle. If it returns before it

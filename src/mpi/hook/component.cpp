@@ -2,6 +2,7 @@
 // Open MPI's functions that give wrong answers, and for which there is no kind of component.
 #include <cstdio>
 
+#include "mpi/coll/supervisor.hpp"
 #include "mpi/coll/unseen_calls.hpp"
 #include "mpi/hook/addresses.hpp"
 #include "mpi/hook/communicators.hpp"
@@ -14,6 +15,7 @@
 #include "mpi/io/refusals.hpp"
 #include "mpi/open_mpi.hpp"
 #include "mpi/pml/fortran_waits.hpp"
+#include "mpi/pml/reports.hpp"
 #include "mpi/pml/topologies.hpp"
 #include "mpi/version.hpp"
 
@@ -28,13 +30,19 @@ void prepare_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*p
   hide_other_addresses();
 }
 
+bool watch_calls() {
+  if (pml::Messenger::instance != nullptr)
+    return coll::watch_unseen_calls() && io::watch_refusals() && pml::mend_fortran_waits();
+  if (coll::Supervisor::instance == nullptr) return true;
+  coll::Supervisor::instance->start();
+  pml::watch_reports();
+  return coll::watch_unseen_calls();
+}
+
 void mend_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*provided*/) {
   mend_external32();
   mend_waiting();
-  const bool sees_all_calls =
-      pml::Messenger::instance == nullptr ||
-      (coll::watch_unseen_calls() && io::watch_refusals() && pml::mend_fortran_waits());
-  if (sees_all_calls && mend_datatypes() && mend_communicators() && mend_ob1() &&
+  if (watch_calls() && mend_datatypes() && mend_communicators() && mend_ob1() &&
       pml::mend_mappings())
     return;
   std::fputs(

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "mpi/coll/request.hpp"
+#include "mpi/coll/supervisor.hpp"
 #include "mpi/numbers.hpp"
 #include "mpi/pml/messenger.hpp"
 
@@ -161,6 +162,9 @@ int begin_duplication(MPI_Comm parent, MPI_Comm* result, MPI_Request* request) {
   // A call that fails before this counts as skipped. If the parent is broken, the request says so.
   if (pml::Messenger::instance != nullptr)
     pml::Messenger::instance->enter_collective(parent, false);
+  if (coll::Supervisor::instance != nullptr &&
+      !coll::Supervisor::instance->enter(parent, false, false))
+    return MPI_ERR_OTHER;
   auto* rounds = new coll::CollectiveRequest(parent, coll::Mode::nonblocking);
   const auto activation = std::make_shared<Activation>(rounds->schedule(), std::move(made));
   rounds->repeat_until([activation](int error) { return activation->after_round(error); });

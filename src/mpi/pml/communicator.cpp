@@ -18,15 +18,6 @@ Context context_for(std::span<const Rank> members, std::uint32_t number) {
   return {wire::first_mpi_context + static_cast<std::uint32_t>(hash % wire::mpi_context_count)};
 }
 
-/// Of both groups, in order.
-std::vector<Rank> members_of(MPI_Comm comm) {
-  std::vector<Rank> members = ranks_in_world(comm->c_local_group);
-  if (OMPI_COMM_IS_INTER(comm))
-    std::ranges::copy(ranks_in_world(comm->c_remote_group), std::back_inserter(members));
-  std::ranges::sort(members);
-  return members;
-}
-
 void discard(Claim claim, Peers& peers, const auto& in_world) {
   const Completion message = claim.message();
   const bool awaited =
@@ -58,6 +49,14 @@ std::vector<Rank> ranks_in_world(ompi_group_t* group) {
     ranks.push_back(ours ? Rank{static_cast<std::int32_t>(name.vpid)} : no_rank);
   }
   return ranks;
+}
+
+std::vector<Rank> members_of(MPI_Comm comm) {
+  std::vector<Rank> members = ranks_in_world(comm->c_local_group);
+  if (OMPI_COMM_IS_INTER(comm))
+    std::ranges::copy(ranks_in_world(comm->c_remote_group), std::back_inserter(members));
+  std::ranges::sort(members);
+  return members;
 }
 
 std::uint64_t hash_of(std::span<const Rank> ranks, std::uint64_t seed) {

@@ -47,6 +47,8 @@ inline constexpr int farewell_tag = -5;
 
 /// A process of another job is `no_rank`.
 std::vector<Rank> ranks_in_world(ompi_group_t* group);
+/// Of both groups, in order.
+std::vector<Rank> members_of(MPI_Comm comm);
 std::uint64_t hash_of(std::span<const Rank> ranks, std::uint64_t seed);
 
 /// Where the messages of a communicator go, and those of its other generations.

@@ -11,6 +11,7 @@
 
 #include "base/invariant.hpp"
 #include "mpi/coll/request.hpp"
+#include "mpi/coll/supervisor.hpp"
 #include "mpi/interposition.hpp"
 #include "mpi/pml/fortran_waits.hpp"
 #include "mpi/pml/messenger.hpp"
@@ -52,16 +53,25 @@ bool is_collective_on(MPI_Comm comm, const char* call, int error) {
   return OMPI_MAJOR_VERSION >= 5 || comm != MPI_COMM_WORLD || !may_be_misplaced;
 }
 
+/// On Open MPI's own transports, a notice to a lost rank might never leave. The making of a window
+/// has one code for a loss and for all other failures after its arguments have been accepted.
+void note_skip(MPI_Comm comm, const char* call, bool may_be_loss) {
+  const bool is_landmark = is_named(call, "barrier") || is_named(call, "allreduce");
+  if (Messenger::instance != nullptr) Messenger::instance->skip_collective(comm, is_landmark);
+  const bool has_request = (is_named(call, "MPI_I") && !is_named(call, "intercomm")) ||
+                           is_named(call, "idup") || is_named(call, "_init");
+  if (coll::Supervisor::instance != nullptr && !may_be_loss)
+    coll::Supervisor::instance->skip(comm, is_landmark, !has_request);
+}
+
 int report_error(ompi_errhandler_t* handler, void* object, int kind, int error, const char* call) {
   const bool of_call = !std::exchange(for_requests, false) && kind == OMPI_ERRHANDLER_TYPE_COMM;
   // Open MPI turns an error in the making of a communicator into the second of these.
   const bool of_loss = error == error_of_loss || error == MPI_ERR_INTERN;
   auto* comm = static_cast<MPI_Comm>(object);
   if (!std::exchange(for_finished_collective, false) && of_call &&
-      is_collective_on(comm, call, error) && handler != MPI_ERRORS_ARE_FATAL &&
-      Messenger::instance != nullptr) {
-    Messenger::instance->skip_collective(comm,
-                                         is_named(call, "barrier") || is_named(call, "allreduce"));
+      is_collective_on(comm, call, error) && handler != MPI_ERRORS_ARE_FATAL) {
+    note_skip(comm, call, of_loss || error == MPI_ERR_WIN);
   }
   if (of_call && of_loss && Messenger::instance != nullptr) {
     if (call != nullptr && std::string_view(call).starts_with("MPI_Sendrecv")) {
@@ -84,6 +94,7 @@ int report_error(ompi_errhandler_t* handler, void* object, int kind, int error, 
 /// Where that fails, a receive from any source may fail for a loss that was reported already.
 void watch_reports() {
   interpose(within_libmpi(), "ompi_errhandler_invoke", reinterpret_cast<void*>(report_error));
+  if (Messenger::instance == nullptr) return;
   interpose(within_libmpi(), "ompi_errhandler_request_invoke",
             reinterpret_cast<void*>(report_failed_requests));
 }

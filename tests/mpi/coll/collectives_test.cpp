@@ -49,6 +49,14 @@ TEST(MpiCollectivesOverOrrery, AMemberThatFailsByItselfFailsThemAtAll) {
   EXPECT_THAT(find_all(job.output(), "(done)"), testing::SizeIs(4));
 }
 
+TEST(MpiCollectivesOnOpenMpi, ABlockingCallThatOneMemberIsRefusedFailsThemAtAll) {
+  Command job(orrery_run("--mpi-transport open-mpi --machines 2 --ranks-per-machine 2",
+                         {MPI_DESERTERS, "refusals"}),
+              {{"OMPI_MCA_mpi_yield_when_idle", "1"}});
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(find_all(job.output(), "(done)"), testing::SizeIs(4));
+}
+
 INSTANTIATE_TEST_SUITE_P(, MpiCollectives, testing::Values("orrery", "open-mpi"),
                          [](const auto& test) { return test.index == 0 ? "orrery" : "open_mpi"; });
 

@@ -125,6 +125,19 @@ void fail_in_each_way(int warm_ups) {
   expect_breakage(bridge(world, 2), reduce_without_operator, warm_ups);
 }
 
+int exchange_long_blocks(MPI_Comm comm, bool errs) {
+  return MPI_Alltoall(out.data(), errs ? -1 : large, MPI_INT, in.data(), large, MPI_INT, comm);
+}
+
+void be_refused_in_blocking_calls() {
+  for (const int warm_ups : {0, 24}) {
+    for (const auto call : {allgather, allgatherv, alltoall})
+      expect_breakage(copy_of_world(), std::bind_front(call, -1), warm_ups);
+    for (const auto call : {broadcast_from_nobody, reduce_without_operator, exchange_long_blocks})
+      expect_breakage(copy_of_world(), call, warm_ups);
+  }
+}
+
 /// Such members are still in step.
 void let_all_be_refused() {
   for (const auto call : {broadcast_from_nobody, reduce_without_operator}) {
@@ -135,21 +148,24 @@ void let_all_be_refused() {
 
 }  // namespace
 
-int main() {
+/// With an argument, it makes only the mistakes that a job on Open MPI's transports survives.
+int main(int argc, char** /*argv*/) {
   begin(false);
   CHECK(size == 4);
   MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
   MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
   out = in = numbered(size * large);
+  if (argc > 1) be_refused_in_blocking_calls();
   for (const Form each : {Form::blocking, Form::nonblocking, Form::persistent}) {
     form = each;
     let_all_be_refused();
+    if (argc > 1) continue;
     // After about 20 calls, the members of a machine share a segment.
     for (const int warm_ups : {0, each == Form::persistent ? 1 : 24}) fail_in_each_way(warm_ups);
   }
   // Nobody is lost, so the ranks still meet at the end.
   await_all();
-  CHECK(alltoall(1, world, rank == culprit) != MPI_SUCCESS);
+  CHECK(argc > 1 || alltoall(1, world, rank == culprit) != MPI_SUCCESS);
   CHECK(MPI_Finalize() == MPI_SUCCESS);
   std::puts("done");
 }
