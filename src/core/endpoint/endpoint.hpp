@@ -51,7 +51,7 @@ struct Quarantine {
   Cause cause{};
   Incarnation incarnation;
   std::uint32_t lost_serial = 0;  ///< 0 for the successor of a peer that left, which was no loss.
-  std::uint32_t earlier_lost_serial = 0;  ///< Of the loss before that one.
+  std::uint32_t earlier_lost_serial = 0;  ///< Of the last loss that was told before that one.
   std::uint32_t returned_serial = 0;      ///< 0 until it has.
   bool acknowledged = false;              ///< The loss.
   bool own_absence = false;               ///< The loss came of this endpoint's stop or pause.

@@ -67,7 +67,9 @@ void Quarantines::quarantine(Endpoint& endpoint, std::span<const wire::PeerId> p
     if (first || std::exchange(quarantine.acknowledged, false)) ++endpoint.unacknowledged_losses;
     if (first) quarantine.incarnation = lost_incarnation(peer, cause);
     quarantine.own_absence = comes_of_own_absence(cause, directory_[peer.machine], environment_);
-    quarantine.earlier_lost_serial = std::exchange(quarantine.lost_serial, ++endpoint.last_serial);
+    if (!endpoint.withheld.has_event(quarantine.lost_serial))
+      quarantine.earlier_lost_serial = quarantine.lost_serial;
+    quarantine.lost_serial = ++endpoint.last_serial;
     quarantine.returned_serial = 0;
     quarantine.ticks_unacknowledged = 0;
     // All that a survivor's new agent holds was sent after the loss.
@@ -173,8 +175,12 @@ void Quarantines::acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand
   if (quarantine == nullptr || command.serial < quarantine->earlier_lost_serial) return;
   // The receives that were posted before must start, and fail, before this takes effect.
   standings_.end_news(endpoint);
-  if (command.serial < quarantine->lost_serial)
-    return standings_.tell(endpoint, command.peer, Standings::Occasion::overtaken_acknowledgement);
+  if (command.serial < quarantine->lost_serial) {
+    // A later loss that has been told needs an acknowledgement of its own.
+    if (endpoint.withheld.has_event(quarantine->lost_serial))
+      standings_.tell(endpoint, command.peer, Standings::Occasion::overtaken_acknowledgement);
+    return;
+  }
   if (!std::exchange(quarantine->acknowledged, true)) --endpoint.unacknowledged_losses;
   if (command.peer == endpoint.id) endpoint.bygone_leavers.clear();
   if (command.give_up != 0) {

@@ -28,6 +28,7 @@ class WithheldReports {
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   /// Each request has at most one, and each peer's news only grows with its failures.
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
+  [[nodiscard]] bool has_event(std::uint32_t serial) const { return events_.contains(serial); }
   /// If not, the engine writes payloads into their buffers, and their reports come without them.
   [[nodiscard]] bool has_room_for_payloads() const { return payload_bytes_ < payload_limit; }
 
@@ -60,12 +61,14 @@ class WithheldReports {
     (report.matched != 0 && has_bytes ? barred_ : unsettled_).insert(report.peer);
   }
   void note(const wire::PeerReport& report) {
+    events_.insert(report.serial);
     barred_.insert(report.peer);
     bars_all_ |= report.cause == Cause::self_stopped;
   }
 
   std::vector<Entry> entries_;
   std::size_t payload_bytes_ = 0;
+  std::set<std::uint32_t> events_;    ///< Their serials.
   std::set<wire::PeerId> barred_;     ///< A message or news of these is withheld.
   std::set<wire::PeerId> unsettled_;  ///< The end of some other operation with these is.
   bool bars_matches_ = false;
