@@ -38,4 +38,8 @@ plant(DropCopiesAtTheNewView "gave up without cause" checkpoints.cpp
     });
   }")
 
+# This one is in the simulated world, whose copies then take 20 s.
+list(APPEND shortcuts DawdleBesideAFailingPath)
+set(symptom_of_DawdleBesideAFailingPath "too long to recover from a path that keeps failing")
+
 write_planted_sources()

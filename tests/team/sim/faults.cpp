@@ -181,6 +181,7 @@ void Faults::cut_at(int machine, bool lasting) {
     cut.to.flip();
   }
   cut.flaps = is_pair && random.one_in(3);
+  has_lasting_flaps_ |= lasting && cut.flaps;
   if (random.one_in(2)) std::swap(cut.from, cut.to);
   if (lasting) lasting_ends_ = is_pair ? std::vector{machine, other} : std::vector{machine};
   world_.timeline.trace("a {} cut at machine {}, {}, one way: {}", lasting ? "lasting" : "passing",

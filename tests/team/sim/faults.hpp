@@ -35,6 +35,8 @@ class Faults {
   [[nodiscard]] Instant calm_from() const { return calm_from_; }
   /// The machines at the ends of the cut that never heals. For a machine cut off, only that.
   [[nodiscard]] const std::vector<int>& lasting_ends() const { return lasting_ends_; }
+  /// Whether that cut seems mended each time that it is noticed.
+  [[nodiscard]] bool has_lasting_flaps() const { return has_lasting_flaps_; }
   /// The total length of the passing cuts that seem mended each time that they are noticed.
   [[nodiscard]] Duration time_spent_flapping() const { return time_spent_flapping_; }
   /// Such a run may keep a machine from a slot for long, though not from holding copies.
@@ -76,6 +78,7 @@ class Faults {
   Instant last_strike_by_;
   Instant calm_from_;
   Duration time_spent_flapping_{};
+  bool has_lasting_flaps_ = false;
   bool has_run_of_outages_ = false;
   int loss_percent_ = 0;
   int delay_percent_ = 0;

@@ -1,6 +1,7 @@
 #include "team/sim/world.hpp"
 
 #include "team/protocol/codec.hpp"
+#include "team/sim/shortcut.hpp"
 
 namespace orrery::team::sim {
 
@@ -91,7 +92,8 @@ void World::ask_for_transfer(Rank from, Rank to, ShardId shard, std::uint32_t vi
   const auto [found, is_first] = half_asked_.emplace(view, from, to, shard);
   if (is_first) return;
   half_asked_.erase(found);
-  timeline.after(random.up_to(transfer_time_),
+  const bool dawdles = faults.has_lasting_flaps() && takes("DawdleBesideAFailingPath");
+  timeline.after(dawdles ? 20s : random.up_to(transfer_time_),
                  [=, this, &sender = process(from), &receiver = process(to)] {
                    finish_transfer(sender, receiver, shard, view);
                  });
