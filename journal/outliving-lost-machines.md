@@ -88,7 +88,7 @@ stopped with cause. Seeds 1 to 20 with `--machines 5000` all passed.
 On the protocol of 04493d6a, 210,000 seeds from 2,000,000 on, with 1,958 teams of over 40 machines and 541,034 views, had no violation. Nor had the seeds 101 to 121 with `--machines 5000`.
 
 **Seed 1092102 is reported as too slow.** A path keeps failing for good, and the team can do without neither end, so the contract would let it stop. It gets a checkpoint through every 45 s instead, and finishes.
-The checker's limit on time has no excuse for that, and has been left as it is.
+The checker's limit on time [no longer applies to such a team](restoring-the-simulations-checks.md#rules-that-were-wrong).
 
 ## What saving costs
 

@@ -1,39 +1,54 @@
-# Restoring the simulation's checks, and the limits that came after a failed run
+# Restoring the simulation's checks
 
-**The problem.** While bugs were being fixed, the checks had learnt excuses that the contract lacks, and some took the engine's word. Older ones had been added after a run had failed.
+The checks had gathered excuses, and some rules that were known to be wrong. A model held each against the contract of 895818f, with a build that reported every seed in which an excuse decided the verdict.
+That audit ran 56,600 seeds: 3,200 of `--stops --pairs --direct`, 7,000 of `--holdups --pairs --direct`, 16,600 of `--leavers --holdups`, 13,600 of `--leavers --pairs` and 16,200 of `--addresses`. A seed counts for one excuse at most.
 
-## The newer excuses
+Two bugs of Orrery's came of this work, and both are fixed: [a wildcard that ignored a loss](bugs/membership/an-old-acknowledgement-hid-a-loss-from-wildcards.md), and [one that told of a loss before a store had landed](bugs/memory/a-wildcard-gave-away-two-withheld-losses.md).
 
-| The check | Now |
+## Rules that were wrong
+
+Each test has the sound run, and a planted violation.
+
+| Seeds | What was wrong | Now | Test |
+|---|---|---|---|
+| 1753, 2561, 3249 of `--pairs --direct --piles` | The check looked for a recalled message only after the notice before, and not among those that wait behind a copy. | It looks just before and after the recall, in both queues. A message that went earlier is no longer put down to the recall. | `RecallChecks` |
+| 584, 2065, 2551, 4944 of `--pairs --direct --holdups`, 3265 of `--piles --holdups` | A rank got the time of its copies after a stop but not after a holdup, and only one pause could put that off. | One rule serves both, through any pauses. These seeds show the open bugs of holdups, and no other. | `BacklogChecks` |
+| 4268 of `--piles --holdups` | A wildcard from before the acknowledgement of a predecessor's loss was taken for news of the successor's end. | It is judged by when it was posted. | `RepeatedLossChecks` |
+| [Two of `--leavers`](a-claim-that-waited-for-its-own-acknowledgement.md) | A match was timed from before it was allowed. | It is timed from the acknowledgement. | `SuccessorChecks` |
+| 1092102 of teams, on an older protocol | A team had a limit on time where the contract promises it no working job. | It has only the run's 600 s if a path keeps failing for good, and it can do without neither end. No seed of 40,000 needed that. | `TeamSimulation.Catches.DawdleBesideAFailingPath` |
+
+## Stores after news of their origin's end
+
+No excuse reads the engine's state any more.
+
+| Excuse | Seeds that needed it | Verdict |
+|---|---:|---|
+| The store was posted after the target had been told of the loss. | 0 | Removed. |
+| A send or access fails for an old loss after the return. | 0 | Removed. The agent can withhold that error. |
+| The target has any unread news of the origin. | 139 | Narrowed: the last unread event must be the return of that very incarnation. Promise 5 lets a live peer's write wait for no call of its target. |
+| A wildcard repeats an old loss. | 6 | Kept, as promise 4 makes it fail until the acknowledgement. It must have been posted before that, and have the cause of an event of that loss. The origin's return must have been in the ring before the store began. |
+| A claim fails for an old loss. | 0 | Kept, as promise 1 drops a predecessor's messages, and `StuckStoreChecks` shows a sound run that needs it. The claim must be older than an event with that cause, and the return older than the store. |
+| A send fails with `peer_left`. | 75 | Narrowed to origins that have stopped receiving, and sends from before their leave. Such a peer may still write, so no agent could keep the strict rule. |
+| A predecessor's address is refused. | 0 | Kept. By promise 1 an address is of one incarnation. |
+
+Two tests wanted a wildcard's repeat of an unacknowledged loss to count as news, once the engine had lost the peer again in secret. The contract requires that error, and it tells the rank nothing. They now plant the error after the acknowledgement.
+
+## Ranks that read late
+
+| Excuse | Verdict |
 |---|---|
-| let a survivor that had attached late be called stopped for ever after | Only until the listener has had 5 s in touch with it. Who is a survivor comes from the world's record. |
-| gave a peer of another job a second more to be reported back | It has none. |
-| asked the engine whether a name was foretold | It goes by the addresses that ranks have resolved. |
-| let a `bad_argument` explain itself | Another receive of that claim must have been posted before it. |
-| excused a cancelled send by any bad buffer of a rank that was dead or held up | The receive must accept that message, explains no other, and must name it if it ever ends. |
-| allowed a restart to name one generation more than there had been deaths | It must name a process that has attached, or the first start under an agent. |
-| let a leaver's messages pass any loss once its process had failed | Only if the receiver has been told of the successor. |
-| missed envelopes that leaked past the cap | They are counted where they lie, against each rank's own claims, and none may outlast its rank. |
-| let errors and leaves wait for a holdup, counted calls from its end, and timed no transfer that met one | The seed fails. These are open bugs: [errors](bugs/memory/held-up-rank-gets-its-errors-late.md) and [transfers](bugs/memory/slow-page-delays-its-ranks-other-transfers.md). |
+| Transfers to a stopped rank were not timed. | They are timed from its waking. A stopped rank still matches nothing. |
+| Sends and writes ended when their completions reached the ring. | That holds only if their rank was stopped before it read them. |
+| Accounts were compared only while the library was idle. | At other times a matcher may keep no more than it has been charged. |
+| A stopped rank's errors are due once it has run and copied, for up to 50 ms. | Kept. The contract gives a machine 0.5 s from its waking. |
+| A claim's receive fails, though the acknowledgement follows it at once. | Kept, for 9 seeds. By promise 4 an application resumes by acknowledging, and the receive came first. |
+| The same for `agent_lost`. | Kept, for 1 seed, and for the same reason. |
+| The lane within a machine catches up once it is 25 ms behind. | Kept, and not measured again. Promise 5 judges by the rate of a raw copy, so the model must have the rate by which it is judged. The real lane's waits are for the tests of real machines. |
 
-`tests/sim/checks_test.cpp` falsifies a fact for most rows.
+## Holdups and stopped clocks
 
-One check was wrong. It demanded a peer's return as soon as the drain had ended, though the drain's own wildcards can make first contact with another job, and so bring news of an old death a few milliseconds before.
-The return needs a connection, and now has 0.5 s from such a loss. Older losses have no more time than before. About one seed in 35,000 met this, such as 7042281.
+Any holdup used to explain any late error or event of its rank. A stuck copy of the agent's that stores into no region now explains no event, and only the errors of a leave and of the operations whose buffers it has.
+A stuck store and a stuck copy of the library's still explain all that they overlap, and any holdup still explains late transfers of its rank. Such seeds name an open bug, and pass CI.
 
-## The older limits
-
-| The limit | Outcome |
-|---|---|
-| No loss is owed for a leaver's successor. | **Restored,** wherever the two machines were in touch for 0.5 s after the restart. That found [two](bugs/leaving/successors-leave-hides-a-death.md) [bugs](bugs/leaving/death-between-two-leavers-is-never-told.md). For the rest, [no system can know](bugs/links/cut-hides-a-leavers-successor.md). |
-| A transfer within 100 ms of a reset is excused. | **Restored,** after [a fix](bugs/links/reset-dial-waits-for-the-tick.md). Each reset adds a first contact. No bound could do without that, as each new connection can be reset in turn. |
-| A first contact is excused for 2 s after a lost datagram. | That is the contract's own figure for packet loss. Other transfers get only 100 ms. |
-| A later fault may restart the clock of a leave. | [**Restored**](bugs/leaving/late-leave-after-a-second-fault.md) for up to 64 machines. In a larger job, a silence that lasts has its 5 s whatever else fails, counted from the later of its start and the call, as in the contract. After a flush, [it is an open bug](bugs/leaving/leave-holds-back-a-loss.md). |
-| A later start may lose to an earlier one. | [**Restored:**](bugs/membership/zombie-displaces-a-live-successor.md) a zombie that asks for a seat ends. Where two stopped clocks hide the order, [no rule can be right](bugs/membership/older-start-returns-after-its-successor.md). |
-| Cuts under 0.5 s apart count as one. | **No system can do without such a gap.** If it is shorter than a packet's way, a row of harmless cuts lets nothing through, just as a lasting one, which must give an error. That 0.5 s is the least is not shown. |
-| A paused machine has 0.5 s from waking. | **No system can do without such a time,** as a machine that doesn't run reports nothing. Nor can it report at once: after a harmless pause it has to ask whether the peer is there. That 0.5 s is the least is not shown. |
-| A host's stalls are subtracted. | **No system can do without that.** A host that runs nothing for over 50 ms makes any small transfer late. |
-| A late read of a completed buffer is allowed. | **Neither.** It is [a known issue](bugs/memory/lent-pages-are-read-after-a-failed-send.md), with its test. |
-| The check `starved` follows the code's own formula. | **No system can keep the old rule,** which gave live peers a quarter of the budget beside any silent ones, together with a budget that one peer may use. A silent peer looks like one in a harmless cut, whose copies must be kept. So a message of over three quarters of the budget would always have to be refused. And one that is just within a quarter of it is owed to each new peer in turn, five of which may fall silent. That the present shares are the best is not shown. |
-| CI's tests of the deadline benchmark accept lateness. | They share the host with other tests, and **no system can keep a bound in real time there.** They do check that lateness fails the benchmark. `check-faults` and the simulation hold transfers to the bound. |
-| Fault jobs got more cores and staggered starts. | **Neither.** The plan `overload` of `make faults` is the test without those cores, and [it is late](../docs/limits.md#lateness-promise-5). It needs a host to itself for ten minutes, so it is no case of CI. |
+Without the excuse for a stopped clock that no neighbour has witnessed, 472 of 10,000 plain seeds fail. The contract has no such excuse, so this is [a limit of Orrery's](../docs/limits.md) and no mistake of the strict rule.
+It stays, since nothing on a machine can tell it of such a pause.

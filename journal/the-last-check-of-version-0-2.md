@@ -57,7 +57,7 @@ With it, the same records pass. `Delivery.AMessageToOneselfOutlastsAStopUnlessGi
 ## The simulation
 
 In 11059199 (`--pairs --direct`), a stopped rank's machine wakes for 1 us between two pauses, and the check wants the error 1 ms after that. It came on the second waking, which the contract allows.
-`Process::reads_by` seems to follow only the first pause. That is read from the trace, and no correction has been tested.
+`Process::reads_by` followed only the first pause, and [has been corrected](restoring-the-simulations-checks.md#rules-that-were-wrong).
 
 ## Earlier checks
 

@@ -73,6 +73,98 @@ TEST_F(Checks, ATransferThatOverlapsACutIsCountedApart) {
   EXPECT_EQ(world.progress.timings().slow_apart, 1);
 }
 
+TEST_F(Checks, ATransferToAStoppedRankIsTimedFromItsWaking) {
+  Operation& receive = transfer(8);
+  world.rank(1).stops.emplace_back(receive.posted.time, receive.posted.time + 1s);
+  pretend_it_took(receive, 1050ms);
+  EXPECT_EQ(world.verdict(), "");
+  pretend_it_took(receive, 1052ms);
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
+}
+
+TEST_F(Checks, OnlyAStoppedSenderMayGetItsCompletionLate) {
+  Operation& send = world.history[transfer(8).report->value];
+  pretend_it_took(send, 1s);
+  world.rank(0).stops.emplace_back(send.posted.time, send.completed.time);
+  EXPECT_EQ(world.verdict(), "");
+  world.rank(0).stops.clear();
+  EXPECT_THAT(world.verdict(), HasSubstr("promise 5"));
+}
+
+TEST_F(Checks, ARankWithUnreadReportsKeepsNoMoreThanWasCharged) {
+  world.stop(world.rank(1));
+  world.rank(0).send(world.rank(1).id(), {});
+  world.run_for(10ms);
+  world.rank(1).library().status.kept_bytes += megabyte;
+  world.run_for(1s);
+  EXPECT_THAT(world.verdict(), HasSubstr("keeps other payloads"));
+}
+
+TEST_F(Checks, AStuckReadOfARegionExplainsNoLateEvent) {
+  Process& target = world.rank(1);
+  const Operation& exposing = target.expose(page_bytes);
+  world.run_for(100ms);
+  target.agent().hold_up(target, 8s);
+  world.rank(0).access(target.id(), exposing.region, {});
+  world.run_for(100ms);
+  world.tamper_with_report = [&](Process& process, Record& record) {
+    if (&process == &target) record.clear();
+  };
+  world.kill(world.rank(2));
+  world.run_for(6s);
+  EXPECT_THAT(world.timeline.violation(), HasSubstr("has not been told in 5 s"));
+}
+
+TEST_F(Checks, AWriteFromAfterTheLossNeedsItsOriginsReturn) {
+  Process& target = world.rank(1);
+  const Operation& exposing = target.expose(page_bytes);
+  world.stop(world.rank(0));
+  world.run_for(5s);
+  world.tamper_with_report = [&](Process& process, Record& record) {
+    if (&process == &target) record.clear();
+  };
+  world.resume(world.rank(0));
+  world.run_for(500ms);
+  catch_up(world.rank(0));
+  world.rank(0).access(target.id(), exposing.region, {wire::AccessMode::write});
+  world.run_for(100ms);
+  EXPECT_THAT(world.verdict(), HasSubstr("after the news of its origin's loss"));
+}
+
+/// The sender is a leaver's successor. It leaves too, and is succeeded a second before its arrival
+/// is acknowledged. The match then seems to take so long.
+std::string verdict_on_successors_message(bool is_agent_replaced, Duration delay) {
+  CheckedWorld world({.machines = 3});
+  Process& receiver = world.rank(1);
+  Process& first = world.rank(0);
+  receiver.send(first.id(), {});
+  world.run_for(5s);
+  first.leave();
+  world.run_for(1s);
+  Process& sender = *world.restart_leaver(first);
+  world.run_for(100ms);
+  sender.send(receiver.id(), {});
+  Operation& receive = receiver.receive(wire::any_peer, {});
+  world.run_for(100ms);
+  sender.leave();
+  world.run_for(100ms);
+  is_agent_replaced ? world.replace_agent(0).attach({0}) : world.restart_leaver(sender);
+  world.run_for(1s);
+  EXPECT_EQ(receiver.reports.size(), 2);
+  EXPECT_FALSE(receive.done());
+  receiver.acknowledge(receiver.reports.at(0));
+  world.run_for(100ms);
+  EXPECT_TRUE(receive.succeeded());
+  receive.completed.time += delay;
+  return world.verdict();
+}
+
+TEST(SuccessorChecks, AMessageIsTimedFromTheAcknowledgementOfItsSendersArrival) {
+  EXPECT_EQ(verdict_on_successors_message(true, 0s), "");
+  EXPECT_EQ(verdict_on_successors_message(false, 0s), "");
+  EXPECT_THAT(verdict_on_successors_message(false, 60ms), HasSubstr("promise 5"));
+}
+
 TEST_F(Checks, APeersDeathDoesNotExplainABadBuffer) {
   world.kill(world.rank(1));
   Operation& send = world.rank(0).send(world.rank(1).id(), {.length = megabyte});
@@ -330,11 +422,21 @@ TEST_F(LateJoinerChecks, NorDoesAnOperationFailForItThen) {
 
 /// Of two messages that have arrived, the first is recalled, and its sender never hears the answer.
 /// If the recall doesn't arrive either, the receiver is made to lose that message earlier.
-std::string verdict_on_unanswered_recall(bool arrives) {
+std::string verdict_on_unanswered_recall(bool arrives, bool behind_a_copy = false) {
   constexpr Context of_mpi{wire::first_mpi_context};
   CheckedWorld world({.machines = 2, .network = {.latency = 1ms}});
   Process& sender = world.rank(0);
   Process& receiver = world.rank(1);
+  if (behind_a_copy) {
+    sender.send(receiver.id(),
+                {.length = 16 * kibibyte, .context = of_mpi, .protocol = Protocol::eager});
+    world.run_for(1s);
+    receiver.library().hold_up(10s);
+    EXPECT_FALSE(
+        receiver.receive(sender.id(), {.length = 16 * kibibyte, .context = of_mpi}).done());
+  }
+  const std::uint64_t before =
+      receiver.agent().engine().directory()[sender.id().machine].link.received;
   Operation& first = sender.send(receiver.id(), {.context = of_mpi, .synchronous = true});
   world.run_for(1s);
   const wire::SequenceNumber first_sequence{
@@ -346,10 +448,11 @@ std::string verdict_on_unanswered_recall(bool arrives) {
       if (&process == &receiver) record.clear();
     };
     // That is what the agent would say of a sender that it had lost.
-    receiver.library().deliver(
-        bytes_of(wire::DiscardNotice{
-            .which = wire::Discarded::all, .peer = sender.id(), .last = first_sequence}),
-        {}, true);
+    receiver.library().deliver(bytes_of(wire::DiscardNotice{.which = wire::Discarded::all,
+                                                            .peer = sender.id(),
+                                                            .first = {before + 1},
+                                                            .last = first_sequence}),
+                               {}, true);
     world.run_for(1s);
     world.cut({0});
   }
@@ -357,6 +460,8 @@ std::string verdict_on_unanswered_recall(bool arrives) {
   world.run_for(1500us);
   world.crash(0, false);
   EXPECT_FALSE(first.done());
+  receiver.library().end_holdup();
+  world.run_for(1ms);
   EXPECT_TRUE(receiver.receive(sender.id(), {.context = of_mpi}).succeeded());
   return world.verdict();
 }
@@ -364,6 +469,11 @@ std::string verdict_on_unanswered_recall(bool arrives) {
 TEST(RecallChecks, OneOfUnknownOutcomeAllowsAHoleOnlyIfItTookTheMessage) {
   EXPECT_EQ(verdict_on_unanswered_recall(true), "");
   EXPECT_THAT(verdict_on_unanswered_recall(false), HasSubstr("silently skipped"));
+}
+
+TEST(RecallChecks, TheSameHoldsForMessagesThatWaitBehindACopy) {
+  EXPECT_THAT(verdict_on_unanswered_recall(true, true), HasSubstr(late_transfers_in_holdups));
+  EXPECT_THAT(verdict_on_unanswered_recall(false, true), HasSubstr("silently skipped"));
 }
 
 /// While a write is stuck, its target is refused the address of the writer, or of its predecessor.
@@ -390,6 +500,33 @@ std::string verdict_on_refused_address(bool of_writer) {
 TEST(StuckStoreChecks, OnlyTheWritersOwnAddressIsNewsOfItsEnd) {
   EXPECT_THAT(verdict_on_refused_address(true), HasSubstr("after the news of its origin's end"));
   EXPECT_EQ(verdict_on_refused_address(false), "");
+}
+
+/// A successor's write is stuck, and the claim of its predecessor's message fails.
+std::string verdict_on_failed_claim(bool is_older_than_loss) {
+  CheckedWorld world({.machines = 2});
+  Process& target = world.rank(0);
+  const Operation& exposing = target.expose(page_bytes);
+  world.rank(1).send(target.id(), {});
+  Operation& claim = target.receive(wire::any_peer, {.mode = wire::ReceiveMode::claim});
+  world.run_for(1s);
+  world.kill(world.rank(1));
+  world.run_for(1s);
+  Process& writer = *world.agent(1).attach({0});
+  world.run_for(1s);
+  catch_up(target);
+  if (!is_older_than_loss) claim.completed = world.moment();
+  target.agent().hold_up(target, 1s);
+  writer.access(target.id(), exposing.region, {wire::AccessMode::write});
+  world.run_for(100ms);
+  EXPECT_TRUE(target.receive_claimed(claim, 8).ended_with(Cause::peer_died));
+  world.run_for(2s);
+  return world.timeline.violation();
+}
+
+TEST(StuckStoreChecks, OnlyAClaimFromBeforeTheLastLossRepeatsThat) {
+  EXPECT_EQ(verdict_on_failed_claim(true), "");
+  EXPECT_THAT(verdict_on_failed_claim(false), HasSubstr("after the news of its origin's end"));
 }
 
 /// A successor's write is stuck, and a wildcard fails for the unacknowledged death before it.
@@ -424,9 +561,24 @@ TEST_F(RepeatedLossChecks, ItIsNoNewsOfTheSuccessorsEnd) {
   EXPECT_EQ(verdict(), "");
 }
 
-TEST_F(RepeatedLossChecks, TheSameErrorIsOnceTheSuccessorHasDied) {
-  world.kill(*writer);
+TEST_F(RepeatedLossChecks, NorIsOneThatWasPostedBeforeTheAcknowledgement) {
+  catch_up(target);
   world.run_for(100ms);
+  world.accesses.completed(*wildcard);
+  EXPECT_EQ(verdict(), "");
+}
+
+TEST_F(RepeatedLossChecks, ARefusedSendIsNewsWhileTheWriterReceives) {
+  Operation& send = target.send(writer->id(), {});
+  world.run_for(100ms);
+  send.report.value().cause = Cause::peer_left;
+  world.accesses.completed(send);
+  EXPECT_THAT(verdict(), HasSubstr("after the news of its origin's end"));
+}
+
+TEST_F(RepeatedLossChecks, TheSameErrorIsOnceTheLossHasBeenAcknowledged) {
+  catch_up(target);
+  wildcard->posted = world.moment();
   world.accesses.completed(*wildcard);
   EXPECT_THAT(verdict(), HasSubstr("after the news of its origin's end"));
 }

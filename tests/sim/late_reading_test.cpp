@@ -48,9 +48,9 @@ TEST_F(UnreadReturnChecks, TheOldLossIsNoNewsOfTheWritersEnd) {
   EXPECT_EQ(verdict(), "");
 }
 
-TEST_F(UnreadReturnChecks, TheSameErrorIsOnceTheWriterIsLostAgain) {
-  world.kill(writer);
-  world.run_for(100ms);
+TEST_F(UnreadReturnChecks, TheSameErrorIsOnceTheLossHasBeenAcknowledged) {
+  target.acknowledge(target.reports.front());
+  wildcard->posted = world.moment();
   world.accesses.completed(*wildcard);
   EXPECT_THAT(verdict(), HasSubstr("after the news of its origin's end"));
 }
@@ -85,6 +85,47 @@ TEST(BacklogChecks, ARankThatWakesHasOnlyTheTimeOfItsCopiesToReadOfALoss) {
   EXPECT_EQ(verdict_after_backlog(200, true), "");
   EXPECT_THAT(verdict_after_backlog(200, false), HasSubstr("has not been told in 5 s"));
   EXPECT_THAT(verdict_after_backlog(0, false), HasSubstr("has not been told in 5 s"));
+}
+
+/// A rank's deadline for a loss passes in a stop or a holdup. As that ends, its machine is paused
+/// so many times, 1 us apart. Then it runs for 20 ms.
+std::string verdict_after_pauses(bool is_held_up, int pauses, bool is_told) {
+  constexpr int messages = 200;
+  CheckedWorld world({.machines = 2, .ranks_per_machine = 2, .rank_delay = 4ms});
+  Process& receiver = world.rank(0);
+  for (int count = 0; count < messages; ++count) receiver.receive(world.rank(1).id(), {});
+  world.run_for(1s);
+  world.crash(1, false);
+  world.run_for(2500ms);
+  is_held_up ? receiver.library().hold_up(10s) : world.stop(receiver);
+  for (int count = 0; count < messages; ++count) world.rank(1).send(receiver.id(), {});
+  world.tamper_with_report = [&](Process& process, Record& record) {
+    const auto kind = static_cast<wire::ReportKind>(record.front());
+    if (!is_told && &process == &receiver && kind == wire::ReportKind::peer) record.clear();
+  };
+  world.run_for(2600ms);
+  is_held_up ? receiver.library().end_holdup() : world.resume(receiver);
+  if (is_held_up)
+    world.run_until([&] { return receiver.holdups.at(0).second <= world.now(); }, 1ms, 1us);
+  for (int count = 0; count < pauses; ++count) {
+    world.pause(0);
+    world.run_for(700ms);
+    EXPECT_EQ(world.timeline.violation(), "");
+    world.wake(world.agent(0));
+    world.run_for(1us);
+  }
+  world.run_for(20ms);
+  return world.timeline.violation();
+}
+
+TEST(BacklogChecks, ItGetsThatTimeAfterAHoldupTooAndAfterEachPause) {
+  for (const bool is_held_up : {false, true}) {
+    for (const int pauses : {0, 1, 2}) {
+      SCOPED_TRACE(fmt::format("held up: {}, pauses: {}", is_held_up, pauses));
+      EXPECT_EQ(verdict_after_pauses(is_held_up, pauses, true), "");
+      EXPECT_THAT(verdict_after_pauses(is_held_up, pauses, false), HasSubstr("has not been told"));
+    }
+  }
 }
 
 /// A survivor's receive fails for a leaver, whose messages went with the last agent. This pretends

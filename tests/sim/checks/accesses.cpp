@@ -50,47 +50,6 @@ std::uint64_t stored_bytes(const std::vector<wire::Extent>& ranges) {
   return sum;
 }
 
-/// A wildcard fails for a loss until that is acknowledged, even if the peer is back. True if the
-/// peer was reported back before a store got stuck, and the agent has not lost it again.
-bool repeats_old_loss(const Operation& operation) {
-  Process& process = *operation.owner;
-  const std::optional<Moment> stuck_at = process.stuck_at ? process.stuck_at : process.late_since;
-  if (!stuck_at || !process.present() || !operation.wildcard()) return false;
-  if (operation.report->matched != 0 || operation.ended_with(Cause::peer_left)) return false;
-  const auto found = process.standings.find(operation.report->peer);
-  if (found == process.standings.end()) return false;
-  const Standing& standing = found->second;
-  const auto is_that_loss = [&](const auto& entry) {
-    return entry.second.lost_serial == standing.lost_serial &&
-           entry.second.cause == operation.report->cause;
-  };
-  return standing.state == Standing::State::returned && !standing.loss_acknowledged &&
-         standing.return_published < stuck_at->step &&
-         std::ranges::any_of(process.endpoint().quarantined, is_that_loss);
-}
-
-/// A send or access that a loss has doomed ends only with its answer, which may follow the return.
-bool ends_after_return(const Operation& operation) {
-  // A claim keeps the cause of a loss after the return has been acknowledged.
-  if (operation.claim != nullptr && operation.report->matched == 0) {
-    const Standing& standing = operation.owner->standings[operation.peer];
-    return standing.state == Standing::State::good && !operation.owner->released &&
-           operation.owner->endpoint().quarantine(operation.peer) == nullptr &&
-           !operation.ended_with(Cause::peer_left) &&
-           standing.resumed_between(operation.claim->posted.step, operation.posted.step);
-  }
-  if (operation.kind != Operation::Kind::send && operation.kind != Operation::Kind::access)
-    return false;
-  const wire::CompletionReport& report = *operation.report;
-  const Standing& standing = operation.owner->standings[report.peer];
-  const bool is_of_predecessor = report.cause == Cause::peer_died &&
-                                 report.incarnation != Incarnation{} &&
-                                 report.incarnation != standing.returned_as;
-  return (report.cause == Cause::peer_stopped || is_of_predecessor) &&
-         standing.state != Standing::State::lost &&
-         standing.returned_after(standing.returned_as, operation.posted.step);
-}
-
 bool is_successor(const Process& later, const Process& earlier) {
   const Agent& agent = earlier.agent();
   if (later.agent().site() != agent.site() || later.id().slot != earlier.id().slot) return false;
@@ -109,8 +68,27 @@ void AccessCheck::posted(Operation& operation) {
 }
 
 void AccessCheck::announced(Process& process, const wire::PeerReport& report) {
+  causes_[{&process, report.peer, report.cause}] = {report.serial, world_.timeline.step()};
   if (report.change != PeerChange::resumed)
     news_[{&process, report.peer}] = process.report_published.value_or(world_.moment()).step;
+}
+
+/// Whether the error is owed to a loss that the process has had an event for, and that is over.
+bool AccessCheck::repeats_old_loss(const Operation& operation) {
+  const wire::CompletionReport& report = *operation.report;
+  const auto told = causes_.find({operation.owner, report.peer, report.cause});
+  if (told == causes_.end() || report.cause == Cause::peer_left) return false;
+  const Event& event = told->second;
+  const Standing& standing = operation.owner->standings.at(report.peer);
+  if (standing.state == Standing::State::lost) return false;
+  // A wildcard fails for a loss until that is acknowledged, even if the peer is back.
+  if (operation.wildcard()) {
+    return report.matched == 0 && event.serial >= standing.lost_serial &&
+           (standing.fails_wildcards() || operation.posted.step < standing.wildcards_freed_at);
+  }
+  // A claim keeps the cause of the loss that took its message.
+  return operation.claim != nullptr && report.matched == 0 &&
+         standing.state == Standing::State::good && operation.claim->completed.step < event.read_at;
 }
 
 void AccessCheck::note_news(const Operation& operation) {
@@ -123,9 +101,10 @@ void AccessCheck::note_news(const Operation& operation) {
     refuted_[{operation.owner, &world_.processes[operation.operand]}] = now;
   } else if (operation.kind == Operation::Kind::send && cause == Cause::peer_left) {
     refusals_[{operation.owner, operation.report->peer}].emplace_back(operation.posted.step, now);
-  } else if (repeats_old_loss(operation) || ends_after_return(operation)) {
+  } else if (repeats_old_loss(operation)) {
     const wire::PeerId peer = operation.report->peer;
-    repeats_[{operation.owner, peer}] = {now, operation.owner->standings[peer].returned_as};
+    const Standing& standing = operation.owner->standings[peer];
+    repeats_[{operation.owner, peer}] = {now, standing.returned_as, standing.return_published};
   } else {
     news_[{operation.owner, operation.report->peer}] = now;
   }
@@ -255,11 +234,13 @@ void AccessCheck::check_origin_is_not_lost(const Operation& operation) {
   for (const wire::PeerReport& report : target.reports) {
     if (report.change != PeerChange::lost || report.incarnation != origin.incarnation()) continue;
     const Standing& standing = target.standings[report.peer];
+    if (standing.state != Standing::State::lost || standing.lost_serial != report.serial) continue;
+    // The agent can't know whether the target has read of the return.
+    const auto unread = target.library().unread_news_of(report.peer);
+    const bool is_back = !unread.empty() && unread.back().change != PeerChange::lost &&
+                         unread.back().incarnation == origin.incarnation();
     world_.timeline.require(
-        standing.state != Standing::State::lost || standing.lost_serial != report.serial ||
-            standing.lost_at <= operation.posted.time ||
-            target.library().has_unread_news_of(report.peer),
-        "promise 3: {} took effect after the news of its origin's loss", operation);
+        is_back, "promise 3: {} took effect after the news of its origin's loss", operation);
   }
 }
 
@@ -278,18 +259,18 @@ bool AccessCheck::has_heard_of_end(const Process& target, const Process& origin,
   };
   // A peer that has only stopped receiving refuses sends as one that has left, and may still write.
   const Step left = origin.leave_operation != nullptr ? origin.leave_operation->posted.step : 0;
-  const auto follows_leave = [&](const std::pair<Step, Step>& send) {
-    return left != 0 && send.first > left && send.second > since;
+  const auto is_news = [&](const std::pair<Step, Step>& send) {
+    return (origin.receiving || (left != 0 && send.first > left)) && send.second > since;
   };
   for (const auto& [told, step] : news_) {
     if (step > since && is_about_origin(told)) return true;
   }
   for (const auto& [told, repeat] : repeats_) {
-    if (repeat.step > since && repeat.spared != origin.incarnation() && is_about_origin(told))
-      return true;
+    const bool is_spared = repeat.spared == origin.incarnation() && repeat.returned_at < since;
+    if (repeat.step > since && !is_spared && is_about_origin(told)) return true;
   }
   for (const auto& [told, sends] : refusals_) {
-    if (is_about_origin(told) && std::ranges::any_of(sends, follows_leave)) return true;
+    if (is_about_origin(told) && std::ranges::any_of(sends, is_news)) return true;
   }
   const auto refuted = refuted_.find({&target, &origin});
   return refuted != refuted_.end() && refuted->second > since;

@@ -30,10 +30,16 @@ class AccessCheck final : public Observer {
     std::vector<Version> versions;
   };
 
-  /// A wildcard's error that repeats an old loss.
+  /// An error that repeats an old loss.
   struct Repeat {
     Step step = 0;
-    Incarnation spared;  ///< The one that has been reported back since.
+    Incarnation spared;    ///< The one that has been reported back since.
+    Step returned_at = 0;  ///< When that report was put into the ring.
+  };
+
+  struct Event {
+    std::uint32_t serial = 0;
+    Step read_at = 0;
   };
 
   static bool explain(Effect& effect, Region& region, std::uint64_t offset, ByteView bytes);
@@ -41,6 +47,7 @@ class AccessCheck final : public Observer {
   /// Whether each byte is one that its place held while the operation was under way.
   static bool is_current(const Effect& effect, ByteView bytes);
   void check_applicable(const Effect& effect, wire::Extent range);
+  bool repeats_old_loss(const Operation& operation);
   void note_news(const Operation& operation);
   void check_late_store(const Operation& operation);
   void check_origin_is_not_lost(const Operation& operation);
@@ -58,6 +65,8 @@ class AccessCheck final : public Observer {
   /// The processes whose addresses each process has resolved.
   std::map<const Process*, std::set<const Process*>> introduced_;
   std::map<std::pair<const Process*, wire::PeerId>, Repeat> repeats_;
+  /// The last event with each cause that each process has had of a peer.
+  std::map<std::tuple<const Process*, wire::PeerId, Cause>, Event> causes_;
   /// The steps at which each send began and ended that has failed with `peer_left`.
   std::map<std::pair<const Process*, wire::PeerId>, std::vector<std::pair<Step, Step>>> refusals_;
 };

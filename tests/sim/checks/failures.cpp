@@ -24,6 +24,16 @@ bool is_loss(Cause cause) {
   return cause >= Cause::peer_died && cause <= Cause::agent_lost;
 }
 
+/// Such a transfer may wait behind any stuck copy. If it does end with an error, it is judged
+/// again.
+bool may_get_bytes(const Operation& operation) {
+  const bool fetches =
+      operation.kind == Kind::receive || operation.kind == Kind::receive_claimed ||
+      (operation.kind == Kind::access && operation.access_mode == wire::AccessMode::read);
+  return fetches &&
+         (!operation.done() || operation.succeeded() || operation.ended_with(Cause::truncated));
+}
+
 bool has_begun_to_leave(const Process& process) {
   return process.leave_operation != nullptr;
 }
@@ -174,7 +184,8 @@ void FailureCheck::time_operation(const Operation& operation) {
   slowest_error_ = std::max(slowest_error_, deadline - (due - world_.now()));
   if (world_.now() <= due) return;
   // A holdup may keep a rank's reports at the agent.
-  const Instant behind_holdups = operation.owner->hears_by(due_for(wait, operation));
+  const Instant behind_holdups = operation.owner->hears_by(
+      due_for(wait, operation), may_get_bytes(operation) ? all_memory : operation.buffer);
   blame_late_error(world_, operation, world_.now(), due, behind_holdups);
 }
 
@@ -411,7 +422,8 @@ void FailureCheck::check_wildcard(const Operation& receive) {
     world_.timeline.require(world_.history[receive.report->value].posted.step < doom.step,
                             "promise 4: {} ignored the loss of a member", receive);
   } else if (world_.now() > due) {
-    blame_late_error(world_, receive, world_.now(), due, receive.owner->hears_by(due));
+    blame_late_error(world_, receive, world_.now(), due,
+                     receive.owner->hears_by(due, receive.buffer));
   }
 }
 

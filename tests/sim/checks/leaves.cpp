@@ -49,7 +49,7 @@ void LeaveCheck::check(const Leave& leave, Instant pending_until) {
   Operation taken_late = operation;
   taken_late.called_at = operation.called_at;
   blame_late_error(world_, operation, pending_until, due,
-                   operation.owner->hears_by(due_for({&taken_late, leave.linked})));
+                   operation.owner->hears_by(due_for({&taken_late, leave.linked}), all_memory));
 }
 
 Instant LeaveCheck::due_for(const Leave& leave) {

@@ -27,14 +27,24 @@ bool was_taken_back(const Operation& send) {
 /// The numbers of MPI's messages that wait for a receive at the process, in order.
 std::vector<std::uint64_t> recallable_at(const Process& process) {
   std::vector<std::uint64_t> numbers;
-  for (const core::ContextQueues& queues : process.library().matcher().contexts().all()) {
-    if (!wire::is_of_mpi(queues.context)) continue;
-    queues.unexpected.for_oldest(SIZE_MAX, [&](const core::Envelope& envelope, auto) {
+  const auto add = [&](const core::UnexpectedQueue& queue) {
+    queue.for_oldest(SIZE_MAX, [&](const core::Envelope& envelope, auto) {
       numbers.push_back(envelope.immediate);
     });
+  };
+  for (const core::ContextQueues& queues : process.library().matcher().contexts().all()) {
+    if (!wire::is_of_mpi(queues.context)) continue;
+    add(queues.unexpected);
+    if (queues.stall) add(queues.stall->backlog);
   }
   if (!std::ranges::is_sorted(numbers)) std::ranges::sort(numbers);
   return numbers;
+}
+
+/// After any other notice, a loss of the sender has to answer for a message that is gone.
+bool may_end_recall(ByteView notice) {
+  const auto kind = static_cast<wire::ReportKind>(notice.front());
+  return kind == wire::ReportKind::recall || kind == wire::ReportKind::payload;
 }
 
 }  // namespace
@@ -49,19 +59,20 @@ void MessageCheck::posted(Operation& operation) {
 }
 
 /// A sender may never learn how its recall has ended, so this watches the receiver's matcher.
+void MessageCheck::noticing(Process& process, ByteView notice) {
+  if (!has_recallable_sends_ || !may_end_recall(notice)) return;
+  sightings_[&process] = recallable_at(process);
+  notice_began_ = world_.timeline.step();
+}
+
 void MessageCheck::noticed(Process& process, ByteView notice) {
-  if (!has_recallable_sends_) return;
-  Sighting now{recallable_at(process), world_.timeline.step()};
-  Sighting& last = sightings_[&process];
+  if (!has_recallable_sends_ || !may_end_recall(notice)) return;
   std::vector<std::uint64_t> gone;
-  // After any other notice, a loss of the sender has to answer for the message.
-  const auto kind = static_cast<wire::ReportKind>(notice.front());
-  if (kind == wire::ReportKind::recall || kind == wire::ReportKind::payload)
-    std::ranges::set_difference(last.messages, now.messages, std::back_inserter(gone));
+  std::ranges::set_difference(sightings_[&process], recallable_at(process),
+                              std::back_inserter(gone));
   for (const std::uint64_t number : gone) {
-    if (world_.history[number].recalled) fates_[number].recalled_after = last.step;
+    if (world_.history[number].recalled) fates_[number].recalled_at = notice_began_;
   }
-  last = std::move(now);
 }
 
 void MessageCheck::completed(Operation& operation) {
@@ -285,9 +296,8 @@ bool MessageCheck::may_be_missing(const Operation& lost, const Operation& later,
     return lost.report->incarnation != receive.owner->incarnation() ||
            at_receiver.gave_up > lost.posted.step;
   }
-  const std::optional<Step> recalled_after = fates_[lost.number].recalled_after;
-  if (was_taken_back(lost) || (recalled_after && *recalled_after < receive.completed.step))
-    return true;
+  const std::optional<Step> recalled_at = fates_[lost.number].recalled_at;
+  if (was_taken_back(lost) || (recalled_at && *recalled_at < receive.completed.step)) return true;
   // A leaver's messages wait only for its loss to be acknowledged, as it will never resume.
   const bool acknowledged =
       outlives_its_slot(later, *receive.owner) &&

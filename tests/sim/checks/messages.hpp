@@ -12,6 +12,7 @@ class MessageCheck final : public Observer {
   void posted(Operation& operation) override;
   void completed(Operation& operation) override;
   void announced(Process& process, const wire::PeerReport& report) override;
+  void noticing(Process& process, ByteView notice) override;
   void noticed(Process& process, ByteView notice) override;
   void conclude(bool drained) override;
 
@@ -23,13 +24,8 @@ class MessageCheck final : public Observer {
     const Operation* consumer = nullptr;
     std::optional<Step> sender_stopped;  ///< If that is why its send failed.
     std::size_t earlier = 0;             ///< How many messages went the same way before it.
-    /// When it was last seen waiting, if it then went by its sender's wish and with no loss.
-    std::optional<Step> recalled_after;
-  };
-  /// What could be recalled from an agent when the check last looked.
-  struct Sighting {
-    std::vector<std::uint64_t> messages;
-    Step step = 0;
+    /// When it left its receiver's queue, if that was by its sender's wish and with no loss.
+    std::optional<Step> recalled_at;
   };
   using Way = std::pair<std::size_t, wire::PeerId>;  ///< A sender, and its name for the receiver.
 
@@ -57,7 +53,9 @@ class MessageCheck final : public Observer {
   std::unordered_map<const Process*, Step> last_stops_;
   std::map<Way, std::vector<const Operation*>> ways_;
   std::unordered_map<const Process*, std::vector<const Operation*>> matches_;  ///< As they ended.
-  std::unordered_map<const Process*, Sighting> sightings_;
+  /// What could be recalled from each process before the notice that it is acting on.
+  std::unordered_map<const Process*, std::vector<std::uint64_t>> sightings_;
+  Step notice_began_ = 0;
   bool has_recallable_sends_ = false;
 };
 

@@ -28,6 +28,18 @@ bool was_admitted(const Operation& access) {
          !access.ended_with(Cause::out_of_bounds) && !access.ended_with(Cause::access_denied);
 }
 
+/// A completion that is ready counts for a rank that is stopped. Any other must have got it.
+Instant end_of(const Operation& operation) {
+  return operation.owner->was_stopped(operation.ready_at, operation.completed.time)
+             ? operation.ready_at
+             : operation.completed.time;
+}
+
+/// A rank that is stopped matches nothing, and places no small read.
+bool needs_its_rank(const Operation& operation) {
+  return operation.kind != Kind::access || operation.access_mode == wire::AccessMode::read;
+}
+
 /// A lost peer's messages are set aside until the application has acknowledged its return, or its
 /// loss if it has left.
 Instant receivable_from(const Operation& receive, const Process& sender) {
@@ -42,8 +54,14 @@ Instant receivable_from(const Operation& receive, const Process& sender) {
   wait_for(standing->second.resumptions);
   if (sender.leave_operation != nullptr) wait_for(standing->second.loss_acknowledgements);
   // A successor may itself have left and been succeeded before its arrival is acknowledged.
-  if (sender.failed_after_leaving && standing->second.returns.contains(sender.incarnation().value))
-    wait_for(standing->second.overtaken_resumptions);
+  if (sender.leave_operation == nullptr) return since;
+  const std::vector<wire::PeerReport>& reports = receive.owner->reports;
+  const auto arrival =
+      std::ranges::find(reports, sender.incarnation(), &wire::PeerReport::incarnation);
+  if (arrival == reports.end()) return since;
+  const auto& overtaken = standing->second.overtaken_resumptions;
+  if (const auto first = overtaken.lower_bound(arrival->serial); first != overtaken.end())
+    wait_for({first->second});
   return since;
 }
 
@@ -57,7 +75,7 @@ void ProgressCheck::conclude(bool /*drained*/) {
   for (Transfer& transfer : transfers) {
     if (transfer.end) judge(transfer);
   }
-  if (timings_.late > 0) blame(transfers);
+  if (timings_.late + timings_.slow_apart > 0) blame(transfers);
 }
 
 std::vector<ProgressCheck::Transfer> ProgressCheck::transfers_by_start() const {
@@ -83,7 +101,7 @@ ProgressCheck::Transfer ProgressCheck::transfer_of_match(const Operation& receiv
                                        receivable_from(receive, *send.owner)})};
   if (!has_bytes(receive)) return transfer;
   const bool ends_send = receive.receive_mode == wire::ReceiveMode::take && send.succeeded();
-  transfer.end = std::max(receive.completed.time, ends_send ? send.ready_at : Instant::min());
+  transfer.end = std::max(receive.completed.time, ends_send ? end_of(send) : Instant::min());
   return transfer;
 }
 
@@ -95,7 +113,7 @@ ProgressCheck::Transfer ProgressCheck::transfer_of_access(const Operation& acces
                     .start = access.posted.time};
   if (access.access_mode == wire::AccessMode::read) std::swap(transfer.source, transfer.target);
   const bool is_read = access.access_mode == wire::AccessMode::read;
-  if (access.succeeded()) transfer.end = is_read ? access.completed.time : access.ready_at;
+  if (access.succeeded()) transfer.end = is_read ? access.completed.time : end_of(access);
   return transfer;
 }
 
@@ -165,33 +183,50 @@ void ProgressCheck::judge(Transfer& transfer) {
   // No bound is below the allowance, so a quick transfer's wire time need not be worked out.
   const Duration bound = took <= allowance / 2 ? allowance : bound_of(transfer);
   const bool late = took > bound;
-  if (is_disturbed(transfer, transfer.start + std::min(took, bound))) {
+  const Instant until = transfer.start + std::min(took, bound);
+  const bool disturbed = is_disturbed(transfer, until);
+  const Operation& operation = *transfer.operation;
+  transfer.met_stop =
+      needs_its_rank(operation) && operation.owner->was_stopped(transfer.start, until);
+  if (disturbed || transfer.met_stop) {
     ++timings_.apart;
     timings_.slow_apart += late ? 1 : 0;
-    return;
+  } else {
+    timings_ += {.timed = 1, .late = late ? 1U : 0U, .worst = seconds(took) / seconds(bound)};
   }
-  timings_ += {.timed = 1, .late = late ? 1U : 0U, .worst = seconds(took) / seconds(bound)};
-  if (!late) return;
+  if (!late || disturbed) return;
   transfer.lateness = fmt::format(
       "promise 5: {} took {:.3f} s from {:.6f}, over its bound of {:.3f} s", *transfer.operation,
       seconds(took), seconds(transfer.start.time_since_epoch()), seconds(bound));
 }
 
 /// A late transfer shows the open bug only if it would be in time, had it and all others been
-/// posted when their ranks' holdups were over.
+/// posted when their ranks' holdups were over. One that a stop has put off is timed from its end.
 void ProgressCheck::blame(std::vector<Transfer>& transfers) {
   for (Transfer& transfer : transfers) {
     transfer.places.clear();
+    if (transfer.met_stop) {
+      for (const auto& [start, end] : transfer.operation->owner->stops) {
+        if (start <= *transfer.end) transfer.start = std::max(transfer.start, end);
+      }
+    }
     transfer.put_off = put_off(transfer);
   }
   std::ranges::stable_sort(transfers, {}, &Transfer::start);
   schedule(transfers);
   for (const Transfer& transfer : transfers) {
     if (transfer.lateness.empty()) continue;
-    const Instant due = transfer.start + bound_of(transfer);
-    const bool is_known = transfer.put_off && (*transfer.end <= due || is_disturbed(transfer, due));
-    world_.timeline.require(is_known, "{}", transfer.lateness);
-    if (is_known) world_.timeline.show_open_bug(late_transfers_in_holdups, transfer.lateness);
+    const Duration bound = bound_of(transfer);
+    Instant due = transfer.start + bound;
+    // A holdup may have put it off into a stop.
+    for (const auto& [start, end] : transfer.operation->owner->stops) {
+      if (needs_its_rank(*transfer.operation) && start <= due) due = std::max(due, end + bound);
+    }
+    const bool is_explained = (transfer.put_off || transfer.met_stop) &&
+                              (*transfer.end <= due || is_disturbed(transfer, due));
+    world_.timeline.require(is_explained, "{}", transfer.lateness);
+    if (is_explained && transfer.put_off)
+      world_.timeline.show_open_bug(late_transfers_in_holdups, transfer.lateness);
   }
 }
 
@@ -241,11 +276,6 @@ bool ProgressCheck::is_disturbed(const Transfer& transfer, Instant until) const 
     return ended(transfer.source) || ended(transfer.target);
   };
   const Instant since = transfer.start - (transfer.first_contact ? aftermath : aftermath_of_loss);
-  // A rank that is stopped matches nothing, and places no small read.
-  const Operation& operation = *transfer.operation;
-  const bool needs_owner =
-      operation.kind != Kind::access || operation.access_mode == wire::AccessMode::read;
-  if (needs_owner && operation.owner->was_stopped(transfer.start, until)) return true;
   return std::ranges::any_of(world_.outages.all(), overlaps) ||
          (one != other && world_.network.lost_a_datagram(one, other, since, until));
 }

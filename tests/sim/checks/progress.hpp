@@ -31,7 +31,8 @@ class ProgressCheck final : public Observer {
     std::optional<Instant> end;
     bool first_contact = false;
     std::vector<std::pair<const IdealLink*, std::size_t>> places;  ///< Its links, and its indices.
-    std::string lateness;  ///< Empty unless it has broken the promise.
+    std::string lateness;   ///< Empty unless it has broken the promise.
+    bool met_stop = false;  ///< Of the rank that has to match or place it, before its deadline.
     bool put_off = false;
   };
   enum class Passage : std::uint8_t { outward, inward, memory };

@@ -88,13 +88,18 @@ std::uint64_t ResourceCheck::check_accounts(const Process& process) {
   world_.timeline.require(kept.claimed == 0 || kept.claimed <= claims_[&process].size(),
                           "limits: {} keeps more envelopes past the cap than it has claims",
                           process);
-  if (!process.library().is_idle()) return kept.envelopes;
   const core::Credit& credit = process.endpoint().credit;
   const wire::MatcherStatus& status = process.library().status;
-  world_.timeline.require(kept.envelopes == credit.envelopes_charged - status.envelopes_freed &&
-                              status.envelopes_read == credit.envelopes_charged,
-                          "limits: {} keeps other envelopes than it accounts for", process);
-  world_.timeline.require(status.kept_bytes == credit.bytes_charged - status.bytes_freed,
+  // What is on its way to the matcher has been charged, and is not yet kept.
+  const auto agree = [is_idle = process.library().is_idle()](std::uint64_t here,
+                                                             std::uint64_t charged) {
+    return is_idle ? here == charged : here <= charged;
+  };
+  world_.timeline.require(
+      agree(kept.envelopes + status.envelopes_freed, credit.envelopes_charged) &&
+          agree(status.envelopes_read, credit.envelopes_charged),
+      "limits: {} keeps other envelopes than it accounts for", process);
+  world_.timeline.require(agree(status.kept_bytes + status.bytes_freed, credit.bytes_charged),
                           "limits: {} keeps other payloads than it accounts for", process);
   return kept.envelopes;
 }

@@ -36,6 +36,16 @@ Action begin_update(Process& process, Copy& copy) {
   };
 }
 
+/// For the holdup that is about to begin.
+void note_stuck_buffers(Process& process, const core::CopyBatch& batch) {
+  std::vector<std::uint64_t> addresses;
+  for (const Copy& copy : batch.copies) {
+    if (copy.kind != Copy::Kind::read && process.is_exposed(copy.address)) return;
+    addresses.push_back(copy.address);
+  }
+  process.stuck_buffers[process.holdups.size()] = addresses;
+}
+
 }  // namespace
 
 void Agent::hold_up(Process& process, Duration time, std::size_t spared, Slow slow) {
@@ -106,6 +116,7 @@ void Agent::continue_batch(Process& process, std::size_t first) {
       continue;
     }
     process.stuck_at = std::exchange(process.late_copy_began, {});
+    note_stuck_buffers(process, batch);
     return begin_holdup(process, [this, &process, place, rest] {
       rest();
       continue_batch(process, place + 1);

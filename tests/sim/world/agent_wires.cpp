@@ -407,6 +407,8 @@ void Agent::get_stuck(Connection& lane, std::uint64_t offset, const std::vector<
   target.stuck_at = world_.moment();
   const auto strand = [this, &target, job, offset, bytes, machine = lane.machine] {
     stranded_targets_.insert(job.slice);
+    if (!target.is_exposed(job.memory.address))
+      target.stuck_buffers[target.holdups.size()] = {job.memory.address};
     begin_holdup(target, [=, this, &target] {
       const bool written = target.write(job.memory.address + offset, bytes);
       if (written && job.guarded) stored_bytes_[job.slice] = bytes.size();
@@ -435,6 +437,7 @@ void Agent::get_stuck(Connection& lane, std::uint64_t offset, const std::vector<
 void Agent::get_stuck_in_source(wire::MachineId machine, const core::SliceJob& job) {
   Process& source = process_of(job.session);
   stranded_sources_.insert(job.slice_ack);
+  source.stuck_buffers[source.holdups.size()] = {job.memory.address};
   begin_holdup(source, [=, this, &source] {
     std::vector<std::byte> bytes(job.memory.length);
     source.read(job.memory.address, bytes);

@@ -70,6 +70,7 @@ void Library::read() {
     const auto payload = arrival ? std::nullopt : as<wire::PayloadNotice>(notice);
     has_no_way_back_ = arrival ? arrival->sender_waits != 0
                                : payload && payload->outcome == wire::Collection::offered;
+    for (Observer* observer : world_.observers) observer->noticing(process_, report.record);
     pairs_.apply(report.record);
     has_no_way_back_ = false;
     notice_made_.reset();
@@ -95,13 +96,16 @@ void Library::read_soon(bool is_urgent) {
   });
 }
 
-bool Library::has_unread_news_of(wire::PeerId peer) const {
-  const auto is_it = [&](const Report& report) {
-    ByteView record = report.record;
-    const auto news = as<wire::PeerReport>(record);
-    return news && news->peer == peer;
-  };
-  return std::ranges::any_of(reports_, is_it) || std::ranges::any_of(held_, is_it);
+std::vector<wire::PeerReport> Library::unread_news_of(wire::PeerId peer) const {
+  std::vector<wire::PeerReport> unread;
+  for (const std::deque<Report>* line : {&held_, &reports_}) {
+    for (const Report& report : *line) {
+      ByteView record = report.record;
+      const auto news = as<wire::PeerReport>(record);
+      if (news && news->peer == peer) unread.push_back(*news);
+    }
+  }
+  return unread;
 }
 
 void Library::submit(ByteView command) {
@@ -205,13 +209,19 @@ void Library::show(const Report& report) {
   process_.late_report_made = process_.report_published = std::nullopt;
 }
 
-bool Library::has_reports_from_stop() const {
-  if (process_.stops.empty()) return false;
-  const auto is_old = [&](const std::deque<Report>& line) {
-    return !line.empty() && line.front().published &&
-           line.front().published->time <= process_.stops.back().second;
-  };
-  return is_old(held_) || is_old(reports_);
+void Library::charge_backlog(const std::vector<std::pair<Instant, Instant>>& absences,
+                             Duration time) {
+  for (const auto& absence : absences) {
+    const Instant end = absence.second;
+    const auto is_old = [&](const std::deque<Report>& line) {
+      if (line.empty()) return false;
+      const auto since = line.front().published ? line.front().published : line.front().made;
+      return since && since->time <= end;
+    };
+    if (end > world_.now() || !(is_old(held_) || is_old(reports_))) continue;
+    Duration& copying = process_.copying_after[end];
+    copying = std::min(copying + time + std::min(world_.rank_delay, waking_time), longest_backlog);
+  }
 }
 
 /// The progress thread makes its copies one by one.
@@ -220,9 +230,9 @@ void Library::begin_copy() {
   if (time > waking_time) {
     lasting_holdup_ = process_.holdups.size();
     process_.holdups.emplace_back(world_.now(), Instant::max());
-  } else if (has_reports_from_stop()) {
-    Duration& copying = process_.copying_after_stops[process_.stops.back().second];
-    copying = std::min(copying + time + std::min(world_.rank_delay, waking_time), longest_backlog);
+  } else {
+    charge_backlog(process_.stops, time);
+    charge_backlog(process_.holdups, time);
   }
   world_.timeline.after(time, [this, number = waits_finished_] {
     if (number == waits_finished_) finish_waiting();

@@ -41,7 +41,7 @@ class Library final : core::MatcherHost {
   void read();
   /// The same by the progress thread, after its delay.
   void read_soon(bool is_urgent = true);
-  [[nodiscard]] bool has_unread_news_of(wire::PeerId peer) const;
+  [[nodiscard]] std::vector<wire::PeerReport> unread_news_of(wire::PeerId peer) const;
 
   // The command ring.
   void submit(ByteView command) override;
@@ -94,8 +94,8 @@ class Library final : core::MatcherHost {
   [[nodiscard]] bool runs() const;
   void read_in_background();
   void show(const Report& report);
-  /// Whether the application has yet to get a report from before the end of its last stop.
-  [[nodiscard]] bool has_reports_from_stop() const;
+  /// Adds a copy's time to each stop or holdup that is over, and whose reports still wait.
+  void charge_backlog(const std::vector<std::pair<Instant, Instant>>& absences, Duration time);
   void begin_copy();
   void finish_waiting();
   void end_copy();

@@ -117,9 +117,11 @@ struct Standing {
   Step return_published = 0;              ///< When the last of those was put into the ring.
   Step gave_up = 0;
   Step acknowledged_at = 0;         ///< When the process last made that call.
+  Step wildcards_freed_at = 0;      ///< When it last did so for a loss that it had not before.
   std::vector<Moment> resumptions;  ///< Acknowledgements of a return.
   std::vector<Moment> loss_acknowledgements;
-  std::vector<Moment> overtaken_resumptions;  ///< Of a return that a later one had followed.
+  /// Those of a restart that later news had followed, by the restart's serial.
+  std::map<std::uint32_t, Moment> overtaken_resumptions;
 
   [[nodiscard]] bool fails_wildcards() const { return state != State::good && !loss_acknowledged; }
   [[nodiscard]] bool returned_after(Incarnation incarnation, Step step) const {
@@ -146,7 +148,8 @@ class Observer {
   virtual void storing(Region&, std::uint64_t /*offset*/, ByteView, bool /*by_agent*/) {}
   /// The agent has handled an event, or has flushed.
   virtual void stepped(Agent&) {}
-  /// The process's matcher has acted on a notice.
+  /// The process's matcher is about to act on a notice, and then has.
+  virtual void noticing(Process&, ByteView /*notice*/) {}
   virtual void noticed(Process&, ByteView /*notice*/) {}
   /// The agent is about to forget the process's endpoint.
   virtual void releasing(Process&) {}

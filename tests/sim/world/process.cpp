@@ -199,8 +199,9 @@ void Process::acknowledge(const wire::PeerReport& report, bool give_up) {
                           give_up ? ", giving it up" : "");
     Standing& standing = standings[report.peer];
     if (standing.state != Standing::State::good && report.serial >= standing.lost_serial) {
-      standing.loss_acknowledged = true;
       standing.acknowledged_at = world_.timeline.step();
+      if (!std::exchange(standing.loss_acknowledged, true))
+        standing.wildcards_freed_at = standing.acknowledged_at;
       if (standing.lost_serial != 0) {
         library_.before_next_command(
             [this, &standing] { standing.loss_acknowledgements.push_back(world_.moment()); });
@@ -216,12 +217,12 @@ void Process::acknowledge(const wire::PeerReport& report, bool give_up) {
 void Process::note_resumption(const wire::PeerReport& report) {
   Standing& standing = standings[report.peer];
   if (standing.state == Standing::State::returned && report.serial >= standing.returned_serial &&
-      !has_withheld_news_of(report.peer) && !library_.has_unread_news_of(report.peer)) {
+      !has_withheld_news_of(report.peer) && library_.unread_news_of(report.peer).empty()) {
     standing.state = Standing::State::good;
     standing.known = standing.returned_as;
     standing.resumptions.push_back(world_.moment());
   } else if (standing.state != Standing::State::good && report.change == PeerChange::restarted) {
-    standing.overtaken_resumptions.push_back(world_.moment());
+    standing.overtaken_resumptions.emplace(report.serial, world_.moment());
   }
 }
 
@@ -338,6 +339,11 @@ void Process::on_report(const wire::PeerReport& report) {
   for (Observer* observer : world_.observers) observer->announced(*this, report);
 }
 
+bool Process::is_exposed(std::uint64_t address) {
+  const Memory::Block* block = memory.find({address, 1}).block;
+  return block != nullptr && block->region != nullptr;
+}
+
 /// The pool outlasts its process, as the agent has mapped it.
 ByteView Process::pooled(wire::Extent extent) {
   const auto [block, offset] = memory.find(extent);
@@ -383,27 +389,36 @@ bool Process::is_member(wire::PeerId peer, Context context) const {
   return enrolled != members_.end() ? enrolled->second.contains(peer) : agent_.is_rank(peer);
 }
 
-Instant Process::hears_by(Instant made) const {
+Instant Process::hears_by(Instant made, wire::Extent lent) const {
+  const auto is_lent = [&](std::uint64_t address) { return address - lent.address < lent.length; };
   made = reads_by(made);
-  for (const auto& [start, end] : holdups) {
-    if (start <= made && made < end) return end == Instant::max() ? end : hears_by(end + 1ms);
+  for (std::size_t place = 0; place < holdups.size(); ++place) {
+    const auto [start, end] = holdups[place];
+    const auto buffers = stuck_buffers.find(place);
+    if (buffers != stuck_buffers.end() && std::ranges::none_of(buffers->second, is_lent)) continue;
+    if (start <= made && made < caught_up_after(end)) return hears_by(caught_up_after(end), lent);
   }
   return made;
 }
 
 Instant Process::reads_by(Instant made) const {
   for (const auto& [start, end] : stops) {
-    const auto copying = copying_after_stops.find(end);
-    const Duration reading = 1ms + (copying != copying_after_stops.end() ? copying->second : 0ns);
-    if (start <= made && made < end + reading) made = end + reading;
-    // The machine may be paused by then.
-    for (const Agent::Pause& pause : agent_.pauses()) {
-      if (made != end + reading || pause.start > made || pause.end < end) continue;
-      if (pause.end == Instant::max()) return pause.end;
-      made = pause.end + reading;
-    }
+    if (start <= made) made = std::max(made, caught_up_after(end));
   }
   return state == State::stopped && changed_at <= made ? Instant::max() : made;
+}
+
+Instant Process::caught_up_after(Instant end) const {
+  if (end == Instant::max()) return end;
+  const auto copying = copying_after.find(end);
+  const Duration reading = 1ms + (copying != copying_after.end() ? copying->second : 0ns);
+  Instant done = end + reading;
+  for (const Agent::Pause& pause : agent_.pauses()) {
+    if (pause.start > done || pause.end < end) continue;
+    if (pause.end == Instant::max()) return pause.end;
+    done = pause.end + reading;
+  }
+  return done;
 }
 
 bool Process::was_stopped(Instant from, Instant until) const {

@@ -12,6 +12,8 @@ namespace orrery::sim {
 class Agent;
 class World;
 
+inline constexpr wire::Extent all_memory{0, UINT64_MAX};
+
 struct Message {
   std::uint64_t length = 8;
   Tag tag;
@@ -82,6 +84,7 @@ class Process {
   void note_outcome(const wire::CompletionReport& report);
   void on_completion(wire::CompletionReport report, ByteView payload);
   void on_report(const wire::PeerReport& report);
+  [[nodiscard]] bool is_exposed(std::uint64_t address);
   ByteView pooled(wire::Extent extent);
   bool read(std::uint64_t address, ByteSpan into);
   bool write(std::uint64_t address, ByteView bytes);
@@ -101,7 +104,8 @@ class Process {
   [[nodiscard]] bool halted() const { return state == State::stopped || state == State::dead; }
   [[nodiscard]] bool is_member(wire::PeerId peer, Context context) const;
   /// When a report that is made by then reaches the process: in the round after any holdup.
-  [[nodiscard]] Instant hears_by(Instant made) const;
+  /// `lent` is the memory that the report gives back.
+  [[nodiscard]] Instant hears_by(Instant made, wire::Extent lent = {}) const;
   /// When a report that is in its ring by then is read: soon after any stop.
   [[nodiscard]] Instant reads_by(Instant made) const;
   [[nodiscard]] bool was_stopped(Instant from, Instant until) const;
@@ -115,10 +119,13 @@ class Process {
       halted_at;  ///< When it last stopped running. A stop that ends in death counts from the stop.
   std::vector<std::pair<Instant, Instant>> stops;  ///< The start and end of those that are over.
   bool has_run = false;                            ///< Since its agent last looked for a pulse.
-  /// By the end of each stop: how long the copies took behind which its reports had to wait.
-  std::map<Instant, Duration> copying_after_stops;
+  /// By the end of each stop or holdup: how long the copies took that its reports then waited for.
+  std::map<Instant, Duration> copying_after;
   /// The start and end of each holdup. One that lasts ends at Instant::max().
   std::vector<std::pair<Instant, Instant>> holdups;
+  /// By the place of each of its agent's holdups that has no store into a region: the addresses of
+  /// the copies. Such a holdup delays no event, and only the errors of those buffers' operations.
+  std::map<std::size_t, std::vector<std::uint64_t>> stuck_buffers;
   /// When the reports were made that it has yet to get, by their requests and their serials.
   std::map<wire::RequestId, Moment> withheld_completions;
   std::map<std::uint32_t, Moment> withheld_news;
@@ -152,6 +159,8 @@ class Process {
   Statistics last_statistics;
 
  private:
+  /// When it has read what a stop or holdup with that end has put off. It can't in a pause.
+  [[nodiscard]] Instant caught_up_after(Instant end) const;
   wire::RequestId take_request();
   Operation& record(Operation operation);
   wire::Extent lend_source(Operation& operation, std::uint64_t length, std::uint64_t address,
