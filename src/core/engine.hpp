@@ -256,6 +256,7 @@ class Engine final : LinkObserver {
   bool read_evictions(Machine& machine, ByteView& bytes);
   static bool admits_frame(BatchLimit& batch_limit, ByteView bytes);
   Reading read_frame(Machine& machine, ByteView& bytes);
+  Reading read_unfinished_frame(Machine& machine, ByteView& bytes);
   template <typename Frame, typename Handle>
   Reading read(Machine& machine, ByteView& bytes, Urgency urgency, Handle handle);
 

@@ -33,14 +33,30 @@ std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
   if (!bytes.empty()) sender.link.evictions.note_heard();
   Reading reading = Reading::taken;
   BatchLimit batch_limit(environment_.host);
-  while (reading == Reading::taken && !bytes.empty() && admits_frame(batch_limit, bytes)) {
+  Link& link = sender.link;
+  if (link.unfinished.size() > 0) reading = read_unfinished_frame(sender, bytes);
+  // A frame may cost the link its connection. The next hello then asks for the rest again.
+  while (reading == Reading::taken && link.connection == ConnectionState::up && !bytes.empty() &&
+         admits_frame(batch_limit, bytes)) {
     reading = read_frame(sender, bytes);
-    // The frame has cost it its connection. The next hello asks for the rest again.
-    if (sender.link.connection != ConnectionState::up) break;
+  }
+  if (reading == Reading::incomplete && !bytes.empty() &&
+      link.unfinished.offer(link.received, link.connection_number, bytes)) {
+    bytes = {};
   }
   if (reading == Reading::malformed) links_.give_up(sender);
   left_frames_unread_ = batch_limit.is_over();
   return offered - bytes.size();
+}
+
+Engine::Reading Engine::read_unfinished_frame(Machine& machine, ByteView& bytes) {
+  ByteQueue joined = machine.link.unfinished.take();
+  joined.append(bytes);
+  ByteView rest = joined.bytes();
+  const Reading reading = read_frame(machine, rest);
+  bytes = reading == Reading::taken ? bytes.last(rest.size()) : ByteView{};
+  if (reading == Reading::incomplete) machine.link.unfinished.put_back(std::move(joined));
+  return reading;
 }
 
 /// News of a member has every endpoint and operation here looked at.

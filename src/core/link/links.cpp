@@ -61,7 +61,7 @@ void Links::broke(Machine& machine) {
 
 void Links::note_stream_damage(Machine& machine) const {
   Link& link = machine.link;
-  link.stream_damage.note(environment_.now, link.received, machine.lease.round_trip());
+  link.stream_damage.note(environment_.now, link.resumes_at(), machine.lease.round_trip());
 }
 
 void Links::note_lane_damage(Machine& machine) const {
@@ -113,6 +113,7 @@ void Links::end_epoch(Machine& machine, std::uint32_t next_epoch) {
   link.outward = link.inward = {};
   link.unacknowledged_for = {};
   link.evictions = {};
+  link.unfinished = {};
   machine.failures.clear();
   link.acknowledgement = Urgency::none;
   link.stream.start_epoch();
@@ -185,7 +186,7 @@ wire::Greeting Links::greeting_for(const Machine& machine, wire::Purpose purpose
                     .connection = link.connection_number,
                     .epoch_start = link.stream.epoch_start(),
                     .acknowledged = link.stream.acknowledged(),
-                    .received = link.received,
+                    .received = link.resumes_at(),
                     .evicted = link.evictions.count()}};
 }
 

@@ -15,6 +15,7 @@
 #include "core/link/lease.hpp"
 #include "core/link/probe.hpp"
 #include "core/link/stream.hpp"
+#include "core/link/unfinished_frame.hpp"
 #include "core/membership/departures.hpp"
 #include "core/membership/failure_list.hpp"
 #include "core/membership/peer_clock.hpp"
@@ -131,6 +132,7 @@ struct Link {
   std::uint32_t connection_number = 0;
   std::uint64_t received = 0;
   std::uint64_t reported = 0;  ///< How much of that has been acknowledged.
+  UnfinishedFrame unfinished;  ///< It follows `received`.
   Stream stream;
   /// Until it has read so far, the machine may think that nobody is here, so no leave waits for us.
   std::uint64_t introduced_at = 0;
@@ -155,6 +157,8 @@ struct Link {
   std::uint64_t acknowledged_at_tick = 0;
   std::uint32_t quiet_ticks = 0;
 
+  /// Where the next connection is to resume the other agent's stream.
+  [[nodiscard]] std::uint64_t resumes_at() const { return received + unfinished.size(); }
   /// Names the connection in a frame. It is never 0.
   [[nodiscard]] std::uint16_t connection_mark() const {
     return static_cast<std::uint16_t>(1 + connection_number % UINT16_MAX);

@@ -4,7 +4,8 @@ namespace orrery::core {
 namespace {
 
 constexpr std::uint64_t smallest_slice = 32 * kibibyte;
-constexpr std::uint64_t largest_slice = 2 * mebibyte;
+/// It still takes a packet of full size, so a path that damages all of those counts as a cut.
+constexpr std::uint64_t smallest_slice_in_noise = 2 * kibibyte;
 /// So that the source always has the next slice to send.
 constexpr std::uint64_t slices_per_window = 4;
 /// Slices shrink until every transfer has had a turn within this many windows.
@@ -58,6 +59,12 @@ void IngressScheduler::landed(Source& source, std::uint64_t bytes, Instant asked
   source.congestion_window_.measure(bytes, now);
   source.congestion_window_.returned(bytes, now - asked_at);
   if (!source.local_) port_.landed(source.user_, bytes, asked_at, now);
+  source.longest_slice_ = std::min(source.longest_slice_ + bytes / 4, largest_slice);
+}
+
+void IngressScheduler::damaged(Source& source) {
+  source.congestion_window_.halve();
+  source.longest_slice_ = std::max(source.longest_slice_ / 2, smallest_slice_in_noise);
 }
 
 void IngressScheduler::settled(Source& source, std::uint64_t bytes) {

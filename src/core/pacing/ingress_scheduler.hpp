@@ -4,6 +4,8 @@
 // machine itself also share the window of its port.
 #pragma once
 
+#include <bit>
+
 #include "core/pacing/fair_share.hpp"
 
 namespace orrery::core {
@@ -12,6 +14,7 @@ class IngressScheduler {
  public:
   /// Hundreds of these together make no long queue.
   static constexpr std::uint64_t probe_bytes = kibibyte;
+  static constexpr std::uint64_t largest_slice = 2 * mebibyte;
 
   /// What is kept for each source. It must not move once it has been asked for something.
   class Source {
@@ -21,6 +24,8 @@ class IngressScheduler {
 
     /// At most that of its quickest slice. Zero before the first.
     [[nodiscard]] Duration round_trip() const { return congestion_window_.round_trip(); }
+    /// Only damage lowers this, and what lands raises it again.
+    [[nodiscard]] std::uint64_t longest_slice() const { return std::bit_floor(longest_slice_); }
 
    private:
     friend IngressScheduler;
@@ -30,6 +35,7 @@ class IngressScheduler {
                                          .most_bytes = 32 * mebibyte,
                                          .queueing = 5ms,
                                          .leeway = 1ms}};
+    std::uint64_t longest_slice_ = largest_slice;
     bool local_;
     FairShare::User user_;
   };
@@ -67,7 +73,7 @@ class IngressScheduler {
   /// Before `settled`.
   void landed(Source& source, std::uint64_t bytes, Instant asked_at, Instant now);
   /// A damaged slice is fetched again whole, so on a noisy link only short ones get through.
-  static void damaged(Source& source) { source.congestion_window_.halve(); }
+  static void damaged(Source& source);
   /// The slice is no longer under way, for whatever reason.
   void settled(Source& source, std::uint64_t bytes);
 

@@ -173,7 +173,7 @@ class Puller final : CopyClient {
     std::optional<Instant> dropped_at;
 
     /// The next to ask for. A gap is asked for whole, unless that is too much for the stream.
-    Range take_range(std::uint64_t most);
+    Range take_range(std::uint64_t most, std::uint64_t longest_on_lane);
     void do_without_lanes() {
       small = true;
       all_registered = false;

@@ -43,17 +43,17 @@ std::uint64_t Puller::Transfer::length_of_turn(std::uint64_t slice_bytes) const 
                   std::min(pull.target.length - asked, slice_bytes));
 }
 
-Puller::Range Puller::Transfer::take_range(std::uint64_t most) {
+Puller::Range Puller::Transfer::take_range(std::uint64_t most, std::uint64_t longest_on_lane) {
+  if (takes_one_turn() && most > IngressScheduler::probe_bytes) most = eager_limit;
+  most = std::min(most, comes_in_stream() ? eager_limit : longest_on_lane);
   if (!gaps.empty()) {
     const Range gap = gaps.back();
     gaps.pop_back();
-    if (!comes_in_stream() || gap.length <= eager_limit) return gap;
-    gaps.push_back({gap.offset + eager_limit, gap.length - eager_limit});
-    return {gap.offset, eager_limit};
+    if (gap.length <= most) return gap;
+    gaps.push_back({gap.offset + most, gap.length - most});
+    return {gap.offset, most};
   }
-  if (comes_in_stream()) most = std::min(most, eager_limit);
-  const bool whole = takes_one_turn() && most > IngressScheduler::probe_bytes;
-  const Range next{asked, std::min(whole ? eager_limit : most, pull.target.length - asked)};
+  const Range next{asked, std::min(most, pull.target.length - asked)};
   asked += next.length;
   return next;
 }
@@ -154,7 +154,6 @@ bool Puller::take_large_turn() {
 
 void Puller::probe(Machine& machine, Route& route) {
   if (route.large.empty() || !can_ask(machine) || !ingress_.may_probe(route.source)) return;
-  if (!transfers_[route.large.front()].gaps.empty()) return;
   ingress_.wake(route.source, environment_.now, machine.lease.round_trip());
   serve(machine, route, route.large, IngressScheduler::probe_bytes);
 }
@@ -218,9 +217,10 @@ void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t 
   Slice slice{
       .transfer = index, .asked_at = environment_.now, .in_stream = transfer.comes_in_stream()};
   const bool has_idle_cores = 2 * transfers_.size() <= environment_.cores_to_lend;
-  slice.range = transfer.take_range(
-      std::min(most, spread_over_lanes(pull.target.length, transfer.asked, route.large.size() + 1,
-                                       has_idle_cores)));
+  slice.range =
+      transfer.take_range(std::min(most, spread_over_lanes(pull.target.length, transfer.asked,
+                                                           route.large.size() + 1, has_idle_cores)),
+                          route.source.longest_slice());
 
   wire::FetchFrame fetch{.protocol = Protocol::eager,
                          .slice = {++last_slice_.value},
