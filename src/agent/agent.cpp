@@ -60,6 +60,7 @@ Agent::Agent(Inheritance inheritance)
                        {.has_results = [this] { return bulk_lanes_.board().has_events(); },
                         .round = std::bind_front(&Agent::run_on_lent_core, this),
                         .ring = [this] { os::ring(bulk_lanes_.board().doorbell); }}) {
+  engine_.guard_by(threads_.lock().holder());
   engine_.statistics().agent_process = static_cast<std::uint64_t>(::getpid());
   poller_.watch(bulk_lanes_.board().doorbell, EPOLLIN | EPOLLET, {os::Source::doorbell});
   poller_.watch(bulk_lanes_.board().poller.descriptor(), EPOLLIN, {os::Source::lanes});

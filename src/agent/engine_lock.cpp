@@ -3,6 +3,7 @@
 namespace orrery::agent {
 
 EngineLock::Mark EngineLock::put_down(Duration patience) {
+  holder_.note_release();
   if (patience == endless) {
     is_woken_.store(false, std::memory_order_relaxed);  // The holder watches the sockets itself.
     overdue_at_.store(Instant::max(), std::memory_order_relaxed);

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <optional>
 
+#include "base/lock_holder.hpp"
 #include "os/alarm.hpp"
 #include "os/poller.hpp"
 
@@ -40,8 +41,11 @@ class EngineLock {
   /// False if anybody has taken it since.
   [[nodiscard]] bool take(Mark mark) {
     auto count = static_cast<std::uint64_t>(mark);
-    return count_.compare_exchange_strong(count, count + 1);
+    if (!count_.compare_exchange_strong(count, count + 1)) return false;
+    holder_.note_taken();
+    return true;
   }
+  [[nodiscard]] const LockHolder& holder() const { return holder_; }
 
   // For the one thread that watches the timer.
 
@@ -58,6 +62,7 @@ class EngineLock {
   /// Odd while the lock is down. It rises with each change, so a thread that is back late can't
   /// take the lock from a later holder.
   std::atomic<std::uint64_t> count_ = 0;
+  LockHolder holder_;
   std::atomic<Instant> overdue_at_{};
   std::atomic<Instant> timer_ends_at_{};
   std::atomic<std::uint64_t> left_at_ = 0;  ///< The count after the last `leave`.

@@ -7,6 +7,7 @@
 namespace orrery::core {
 
 bool Engine::command(Endpoint& endpoint, ByteView record) {
+  require_lock();
   using namespace wire;
   if (record.empty()) return false;
   const auto kind = static_cast<CommandKind>(record.front());

@@ -28,6 +28,7 @@ Engine::Engine(Host& host, Network& network, const Settings& settings,
       directory_(std::move(table), self) {}
 
 void Engine::inherit(std::span<const wire::LedgerLine> ledger) {
+  require_lock();
   for (const wire::LedgerLine& line : ledger_.open(ledger)) lifecycle_.inherit(line);
   // Nobody else would tell a machine of another job that this one has a new agent.
   for (Machine* machine : directory_.met()) {
@@ -36,6 +37,7 @@ void Engine::inherit(std::span<const wire::LedgerLine> ledger) {
 }
 
 void Engine::work() {
+  require_lock();
   if (!round_limit_) round_limit_.emplace(environment_.host);
   do {
     sender_.flush();
@@ -46,6 +48,7 @@ void Engine::work() {
 }
 
 void Engine::copied(CopyBatch& batch) {
+  require_lock();
   // A batch in which a word was busy frees none, and two such batches must not keep each other
   // going.
   const bool frees_words =
@@ -56,6 +59,7 @@ void Engine::copied(CopyBatch& batch) {
 }
 
 void Engine::flush(bool bare_acknowledgements) {
+  require_lock();
   sender_.begin_round();
   if (environment_.now >= direct_broker_.next_check()) repeat_overdue_sends();
   work();
@@ -78,6 +82,7 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
                                                                    wire::Slot slot, bool survivor,
                                                                    wire::Owner owner,
                                                                    bool receiving) {
+  require_lock();
   // The predecessor's death and the arrival itself are no news to the newcomer.
   read_all_of_own_stream();
   const wire::AgentId& agent_id = directory_.self().agent_id;
@@ -121,11 +126,13 @@ tl::expected<Engine::Attached, wire::AttachRefusal> Engine::attach(SessionId ses
 }
 
 void Engine::rank_watched(Endpoint& endpoint, const Silence& silence) {
+  require_lock();
   if (!lifecycle_.watch(endpoint, silence)) return;
   read_all_of_own_stream();
 }
 
 std::optional<Engine::Accepted> Engine::accept(const wire::Greeting& greeting) {
+  require_lock();
   const Machine* machine = links_.accept(greeting);
   if (machine == nullptr) return std::nullopt;
   return Accepted{machine->id, links_.greeting_for(*machine, greeting.purpose).hello};
@@ -134,12 +141,14 @@ std::optional<Engine::Accepted> Engine::accept(const wire::Greeting& greeting) {
 void Engine::direct_connected(const wire::Greeting& greeting,
                               std::optional<wire::MachineId> dialled,
                               DirectBroker::HandOver hand_over) {
+  require_lock();
   const Machine* machine = dialled ? &directory_[*dialled] : links_.caller_of(greeting);
   if (machine != nullptr)
     direct_broker_.connected(machine->id, greeting.hello.connection, hand_over);
 }
 
 bool Engine::may_exit() {
+  require_lock();
   if (!detector_.job_finished() || lifecycle_.has_departing()) return false;
   // Machines outside the job must have heard that the endpoints here left, or they would mourn.
   // That includes one whose own endpoints are leaving, as they wait for this agent until then.
@@ -156,6 +165,7 @@ wire::JobTable Engine::current_table() const {
 }
 
 wire::Snapshot Engine::snapshot() {
+  require_lock();
   admission_.refresh_all();
   return SnapshotTaker(environment_, directory_, endpoints_, sender_, puller_, direct_broker_)
       .take();

@@ -6,6 +6,7 @@
 // engine meanwhile.
 #pragma once
 
+#include "base/lock_holder.hpp"
 #include "core/command_batch.hpp"
 #include "core/endpoint/rank_lifecycle.hpp"
 #include "core/endpoint/resolver.hpp"
@@ -35,6 +36,9 @@ class Engine final : LinkObserver {
   Engine(Host& host, Network& network, const Settings& settings,
          std::shared_ptr<const wire::JobTable> table, wire::MachineId self, Instant now);
 
+  /// For a host whose threads take turns. Each call that changes the engine then asserts the turn.
+  void guard_by(const LockHolder& holder) { lock_holder_ = &holder; }
+
   /// Comes first, if at all. The engine takes over what its predecessors have written into the
   /// ledger, and keeps that up to date from then on.
   void inherit(std::span<const wire::LedgerLine> ledger);
@@ -42,6 +46,7 @@ class Engine final : LinkObserver {
   /// Runs the timers, before any input is looked at: after a pause that outlasted a lease, what
   /// waits in that machine's sockets is void. True if a tick has passed.
   bool advance(Instant now) {
+    require_lock();
     advanced_to_ = now;
     note_delay({});
     if (now < next_tick()) return false;
@@ -50,6 +55,7 @@ class Engine final : LinkObserver {
   }
   /// So much time has passed since `advance`. This moves the clock, and runs no timer.
   void note_delay(Duration delay) {
+    require_lock();
     environment_.now =
         std::max(environment_.now, advanced_to_ + delay + environment_.clock.skipped());
   }
@@ -63,7 +69,10 @@ class Engine final : LinkObserver {
   [[nodiscard]] bool has_copies() const { return endpoints_.copies().has_batch(); }
   /// Null if there are none. The batch and its bytes are the host's until `copied`, and its session
   /// gets no other batch and is not released meanwhile.
-  CopyBatch* begin_copies() { return endpoints_.copies().begin_batch(environment_.now); }
+  CopyBatch* begin_copies() {
+    require_lock();
+    return endpoints_.copies().begin_batch(environment_.now);
+  }
   /// An event like any other, so `advance` comes first if the copies have taken a while.
   void copied(CopyBatch& batch);
 
@@ -90,7 +99,10 @@ class Engine final : LinkObserver {
 
   /// While ranks lend their cores, transfers are shaped for their latency, and so that several
   /// cores move them.
-  void set_cores_to_lend(std::size_t count) { environment_.cores_to_lend = count; }
+  void set_cores_to_lend(std::size_t count) {
+    require_lock();
+    environment_.cores_to_lend = count;
+  }
 
   // Ranks.
   tl::expected<Attached, wire::AttachRefusal> attach(SessionId session, wire::Slot slot,
@@ -108,9 +120,16 @@ class Engine final : LinkObserver {
   /// At each tick, with what the host has seen of the rank's pulse.
   void rank_watched(Endpoint& endpoint, const Silence& silence);
 
-  void rank_died(Endpoint& endpoint) { lifecycle_.die(endpoint); }
-  void rank_paused(const wire::RankPause& pause) { lifecycle_.note_pause(pause); }
+  void rank_died(Endpoint& endpoint) {
+    require_lock();
+    lifecycle_.die(endpoint);
+  }
+  void rank_paused(const wire::RankPause& pause) {
+    require_lock();
+    lifecycle_.note_pause(pause);
+  }
   void rank_exited(const wire::RankExit& exit) {
+    require_lock();
     detector_.note_status(static_cast<std::uint8_t>(exit.status));
     lifecycle_.miss(exit);
   }
@@ -118,11 +137,13 @@ class Engine final : LinkObserver {
   // The network. Whatever comes from it has been proved to come from a holder of the secret.
   /// A heartbeat that is `unhurried` may be kept until just after the next tick.
   void datagram(ByteView bytes) {
+    require_lock();
     detector_.receive(bytes);
     start_held_operations();
   }
   std::optional<Accepted> accept(const wire::Greeting& greeting);
   void answered(wire::MachineId machine, const wire::Hello& hello) {
+    require_lock();
     links_.answered(directory_[machine], hello);
   }
   /// Takes whole frames, and returns how many bytes they were. The host offers the rest again with
@@ -131,14 +152,22 @@ class Engine final : LinkObserver {
   /// Whether the last `receive` ended with its batch. If so, the host must offer the rest again
   /// soon, even if nothing follows it.
   [[nodiscard]] bool left_frames_unread() const { return left_frames_unread_; }
-  void writable(wire::MachineId machine) { links_.list(directory_[machine]); }
+  void writable(wire::MachineId machine) {
+    require_lock();
+    links_.list(directory_[machine]);
+  }
   /// The control connection, its dial, or a bulk lane.
-  void connection_broke(wire::MachineId machine) { links_.broke(directory_[machine]); }
+  void connection_broke(wire::MachineId machine) {
+    require_lock();
+    links_.broke(directory_[machine]);
+  }
   /// The checksum has found damage. These only take note, and `connection_broke` must follow.
   void stream_was_damaged(wire::MachineId machine) {
+    require_lock();
     links_.note_stream_damage(directory_[machine]);
   }
   void lane_was_damaged(wire::MachineId machine) {
+    require_lock();
     links_.note_lane_damage(directory_[machine]);
     puller_.note_damage(machine);
   }
@@ -152,37 +181,53 @@ class Engine final : LinkObserver {
                         DirectBroker::HandOver hand_over);
 
   void slice_sent(wire::MachineId machine, std::uint64_t slice_ack) {
+    require_lock();
     responder_.sent(machine, slice_ack);
   }
   /// A slice for which `Network::still_stores` was true has left its target's memory alone.
   void slice_released(wire::MachineId /*machine*/, wire::SliceId slice) {
+    require_lock();
     if (Endpoint* target = puller_.released(slice)) lifecycle_.note_landing(*target);
   }
   /// A copy within this machine waits for memory. It will still land.
   void slice_is_stuck(wire::SliceId slice) {
+    require_lock();
     puller_.note_stuck(slice);
     responder_.note_stuck(slice);
   }
   /// With `try_again`, nothing of the slice has been copied.
   void slice_landed(wire::MachineId machine, wire::SliceId slice, Cause cause,
                     bool source_registered) {
+    require_lock();
     puller_.landed(directory_[machine], slice, cause, source_registered);
   }
 
   /// No process will attach any more. Other machines hear so once every leave has been answered,
   /// because they may exit then.
-  void finish() { finish_requested_ = true; }
+  void finish() {
+    require_lock();
+    finish_requested_ = true;
+  }
   /// Whether no other machine needs this agent any longer.
   [[nodiscard]] bool may_exit();
   /// At each tick from then on. A host that waits for this to be true as well leaves no machine in
   /// doubt for the sake of a lost datagram.
-  bool exchange_farewells() { return detector_.exchange_farewells(); }
+  bool exchange_farewells() {
+    require_lock();
+    return detector_.exchange_farewells();
+  }
   /// Once it may: how the job has ended, as far as this machine has heard.
   [[nodiscard]] wire::JobEnding job_ending() const { return detector_.job_ending(); }
   /// The engine only carries the order to stop. To obey it is the launcher's business.
-  void order_stop(std::uint8_t status) { detector_.order_stop(status); }
+  void order_stop(std::uint8_t status) {
+    require_lock();
+    detector_.order_stop(status);
+  }
   [[nodiscard]] wire::StopOrder stop_order() const { return detector_.stop_order(); }
-  void note_team_news(const wire::TeamNews& news) { detector_.note_team_news(news); }
+  void note_team_news(const wire::TeamNews& news) {
+    require_lock();
+    detector_.note_team_news(news);
+  }
   [[nodiscard]] wire::TeamNews team_news() const { return detector_.team_news(); }
   /// A host that waits for this to be false as well has the order reach machines in a short cut.
   [[nodiscard]] bool stop_may_reach_more() const { return detector_.stop_may_reach_more(); }
@@ -216,6 +261,9 @@ class Engine final : LinkObserver {
   [[nodiscard]] bool idle() const { return sender_.empty() && puller_.empty(); }
 
  private:
+  void require_lock() const {
+    ORRERY_INVARIANT(lock_holder_ == nullptr || lock_holder_->is_this_thread());
+  }
   void tick();
   bool read_own_stream(BatchLimit& batch_limit);
   void read_all_of_own_stream();
@@ -282,6 +330,7 @@ class Engine final : LinkObserver {
   void link_needs_ping(Machine& machine) override { detector_.ping(machine); }
   [[nodiscard]] Starts members_with_unfinished_aborts(const Machine& machine) const override;
 
+  const LockHolder* lock_holder_ = nullptr;
   Environment environment_;
   Instant advanced_to_ = environment_.now;
   Instant last_tick_;

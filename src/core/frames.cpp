@@ -24,6 +24,7 @@ bool has_known_outcome(const Frame& frame) {
 }  // namespace
 
 std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
+  require_lock();
   left_frames_unread_ = false;
   Machine& sender = directory_[machine];
   if (sender.link.connection != ConnectionState::up) return 0;
