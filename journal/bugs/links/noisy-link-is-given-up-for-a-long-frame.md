@@ -4,8 +4,11 @@
 
 **Found by.** The independent test of transfers between machines, by a model.
 
-**Likely cause.** By reading: such a message is one eager frame, and a new connection resumes at `Link::received`, which Engine::read (src/core/frames.cpp) raises only by whole frames. The records of a frame that have passed their checks go with the connection, in StreamReader. So a frame needs 256 KB in a row without damage, however short CheckedWriter makes its first records.
+**Cause.** Such a message is one eager frame, and a new connection resumes at `Link::received`, which Engine::read (src/core/frames.cpp) raises only by whole frames. The records of a frame that have passed their checks go with the connection, in StreamReader. So a frame needs 256 KB in a row without damage, however short CheckedWriter makes its first records.
 
-**Fix.** None has been tried. The finder's idea: Keep the checked start of a frame across connections, and resume behind it. Choosing no long eager payloads after damage would not help the frame that is in the stream already. Answers and writes of up to 64 KB are single frames too.
+**Fix.** From the third connection that brings only a part of the same frame, the link keeps that part (`UnfinishedFrame`), and its hello asks for the rest. The `DamageWatch` counts that as progress.
+This is in the engine, so it also serves where resets end the connections. The first two tries keep nothing, because a sender voids a stopped rank's frame by changing its header for the next connection.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** One more copy of such a frame. If its rank is stopped after the third try, the send's error waits for the rest of the frame.
+
+**Test.** The case of this name. It also held with one packet in six damaged.

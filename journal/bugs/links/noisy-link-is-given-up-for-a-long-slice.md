@@ -4,8 +4,14 @@
 
 **Found by.** The independent test of transfers between machines, by a model.
 
-**Likely cause.** Puller::Transfer::take_range (src/core/transfer/puller_turns.cpp) asks for a gap whole, and before anything else. So the slices of up to 2 MB that were under way keep their length, however often IngressScheduler::damaged halves the window. None of them ever lands, and DamageWatch takes that for a cut.
+**Cause.** Puller::Transfer::take_range (src/core/transfer/puller_turns.cpp) asks for a gap whole, and before anything else. So the slices of up to 2 MB that were under way keep their length, however often IngressScheduler::damaged halves the window. None of them ever lands, and DamageWatch takes that for a cut.
 
-**Fix.** None has been tried. The finder's idea: Cut a gap to `most` as well, and keep the rest as a gap. Puller::probe then needs no exception for gaps. Resets that come faster than such a slice can pass, as on a link that has become slow, meet the same gaps.
+**Fix.** A gap is cut like any other range. Two more slices ignored the damage: a transfer of up to 256 KB always went whole, and none was shorter than 32 KB.
+So each source now has a longest slice, which damage halves, down to 2 KB, and which a quarter of each landed slice raises again.
 
-**Test.** The case of this name, which is marked as open.
+**What went wrong at first.** With one packet in six damaged, one block of six took until 14 s after the noise had ended. That was not traced. The likely cause is that each connection asked for a whole window of short slices,
+and that those fetches piled up in the control stream. So while slices are under 32 KB, only eight are asked for at a time.
+
+**Cost.** After one damaged slice, the next few have 1 MB instead of 2.
+
+**Test.** The case of this name.

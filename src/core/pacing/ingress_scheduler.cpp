@@ -12,6 +12,14 @@ constexpr std::uint64_t slices_per_window = 4;
 constexpr std::uint64_t windows_per_round = 2;
 /// From here, a slice's frames, wake-ups and system calls are little beside its copy.
 constexpr std::uint64_t efficient_slice = 512 * kibibyte;
+/// The fetches of a connection that damage has ended are still sent and served, for nothing. Unless
+/// they fit into one packet, they would pile up in a control stream that is just as noisy.
+constexpr std::uint64_t slices_in_noise = 8;
+
+bool is_too_much_for_noise(const IngressScheduler::Source& source, std::uint64_t bytes) {
+  return source.longest_slice() < smallest_slice &&
+         bytes >= slices_in_noise * source.longest_slice();
+}
 
 }  // namespace
 
@@ -23,12 +31,14 @@ void IngressScheduler::wake(Source& source, Instant now, Duration round_trip) {
 
 bool IngressScheduler::may_ask(const Source& source) const {
   if (source.local_) return source.congestion_window_.has_room();
+  if (is_too_much_for_noise(source, source.congestion_window_.used_bytes())) return false;
   return source.congestion_window_.has_room() && port_.has_room(source.user_) &&
          !port_.is_ahead(source.user_) && !source.user_.is_silent();
 }
 
 bool IngressScheduler::may_overdraw(const Source& source,
                                     std::uint64_t short_bytes_under_way) const {
+  if (is_too_much_for_noise(source, short_bytes_under_way)) return false;
   return !source.local_ && !source.user_.is_silent() && port_.has_room(source.user_) &&
          2 * short_bytes_under_way < source.congestion_window_.window_bytes();
 }
