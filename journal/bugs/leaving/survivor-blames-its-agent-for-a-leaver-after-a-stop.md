@@ -6,6 +6,6 @@
 
 **Cause.** The agent ignores an acknowledgement that a later loss of the same peer has overtaken. Here both are the rank's own, and the first would also have ended its mourning for leavers.
 
-**Why it is open.** No fix has been tried. The send has to fail anyway, and acknowledging the stop puts the cause right.
+**Fix.** An overtaken acknowledgement of the rank's own loss still ends that mourning. The library passes on only events of the present agent, and the first of those is the loss of the last one.
 
-**Test.** The case of this name, which is marked as open.
+**Test.** The case of this name.

@@ -172,7 +172,15 @@ void Quarantines::reconcile(Endpoint& endpoint, wire::PeerId peer) {
 
 void Quarantines::acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& command) {
   Quarantine* quarantine = endpoint.quarantine(command.peer);
-  if (quarantine == nullptr || command.serial < quarantine->earlier_lost_serial) return;
+  if (quarantine == nullptr) return;
+  // A stop that has overtaken the loss of the agent has nothing to do with the leavers.
+  if (command.peer == endpoint.id && command.serial < quarantine->lost_serial &&
+      !endpoint.bygone_leavers.empty()) {
+    standings_.end_news(endpoint);
+    endpoint.bygone_leavers.clear();
+    standings_.update_leavers(endpoint);
+  }
+  if (command.serial < quarantine->earlier_lost_serial) return;
   // The receives that were posted before must start, and fail, before this takes effect.
   standings_.end_news(endpoint);
   if (command.serial < quarantine->lost_serial) {
