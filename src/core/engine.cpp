@@ -131,6 +131,14 @@ void Engine::rank_watched(Endpoint& endpoint, const Silence& silence) {
   read_all_of_own_stream();
 }
 
+void Engine::datagram(ByteView bytes) {
+  require_lock();
+  detector_.receive(bytes);
+  for (const wire::PeerId leaver : detector_.take_refilled_slots())
+    peer_failures_.believe_refill(leaver);
+  start_held_operations();
+}
+
 std::optional<Engine::Accepted> Engine::accept(const wire::Greeting& greeting) {
   require_lock();
   const Machine* machine = links_.accept(greeting);

@@ -136,11 +136,7 @@ class Engine final : LinkObserver {
 
   // The network. Whatever comes from it has been proved to come from a holder of the secret.
   /// A heartbeat that is `unhurried` may be kept until just after the next tick.
-  void datagram(ByteView bytes) {
-    require_lock();
-    detector_.receive(bytes);
-    start_held_operations();
-  }
+  void datagram(ByteView bytes);
   std::optional<Accepted> accept(const wire::Greeting& greeting);
   void answered(wire::MachineId machine, const wire::Hello& hello) {
     require_lock();

@@ -8,7 +8,9 @@
 So far this is [a cut that hides a leaver's successor](../links/cut-hides-a-leavers-successor.md), at second hand. But the paused machine had woken, and its word that the slot was refilled came 50 ms later, in time for the deadline.
 `Losses::believe_departures` looks at the hearsay only when a machine is given up, so nothing acted on it.
 
-**Fix.** None yet, and no code was tried. A member would have to record that its leave is only hearsay. Later word of a refill would then make its successor due, and lost, although the link is lost already.
-That adds a path from the `Detector` to the `Losses`, and takes back a `peer_left` that operations may have been given. It would not help while everybody who knows of the restart is away.
+**Fix.** When a notice turns a slot from left to refilled, `PeerFailures::believe_refill` makes the successor due, and loses it at once if its machine is lost already.
+It need not know whether the leave was hearsay: whoever has heard of the refill from the machine itself has noted it, so the notice changes nothing there.
 
-**Test.** The case of this name, which is marked as open. It stages the same on four machines.
+**Cost.** Operations that have been given `peer_left` are followed by a loss. It does not help while everybody who knows of the restart is away.
+
+**Test.** The case of this name, which stages the same on four machines.

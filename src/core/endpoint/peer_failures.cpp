@@ -252,6 +252,19 @@ void PeerFailures::believe_departures(Machine& machine) {
   }
 }
 
+/// Its own machine may be cut off from this one, or gone. The successor is then lost with it.
+void PeerFailures::believe_refill(wire::PeerId leaver) {
+  Machine& machine = directory_[leaver.machine];
+  const Member* member = directory_.find(leaver);
+  if (member == nullptr || !directory_.is_rank(leaver) || member->state != MemberState::left ||
+      member->successor_due || member->failed_for_good ||
+      member->last_leaver != wire::incarnation_of(machine.agent_id, leaver.slot, 0)) {
+    return;
+  }
+  expect_successor(leaver, true);
+  if (machine.link.state == LinkState::lost) lose(std::array{&machine}, Cause::peer_unreachable);
+}
+
 /// The slot passes to the successor without a loss. If that one is away already, its loss follows.
 void PeerFailures::succeed_leaver(wire::PeerId peer, const Member& successor) {
   Member& member = *directory_.find(peer);

@@ -26,6 +26,8 @@ class PeerFailures {
   std::optional<std::uint64_t> last_word_of(wire::PeerId peer, Context context);
   /// The ranks of a machine that has never had a link are back, as the table presumes them.
   void restore(Machine& machine);
+  /// Other machines say that the slot of a first rank that has left is filled again.
+  void believe_refill(wire::PeerId leaver);
   /// An address has named an endpoint before any roster has.
   /// False if the slot's last tenant has yet to be heard out, or there is no name left.
   bool presume(Machine& machine, wire::Slot slot, std::uint16_t generation);

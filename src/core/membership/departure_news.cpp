@@ -6,6 +6,12 @@ namespace {
 /// So many fit into one datagram. A leaver in a later slot is left out.
 constexpr std::size_t slots_told_to_strangers =
     wire::notices_per_heartbeat * wire::departures_per_notice;
+/// In a large job, each turn sends about one datagram to every neighbour. After a burst, the turns
+/// cost about as much as the heartbeats of a calm job do.
+constexpr std::size_t burst_of_turns = 12;
+constexpr std::size_t ticks_between_turns = 4;
+/// A job that ends all at once is over by then, and has no use for the news.
+constexpr std::size_t quiet_ticks_after_finish = 750ms / tick_interval;
 
 std::vector<wire::Notice> notices_of(const Departures& departures, const wire::AgentId& subject) {
   std::vector<wire::Notice> notices;
@@ -20,6 +26,14 @@ std::vector<wire::Notice> notices_of(const Departures& departures, const wire::A
 
 }  // namespace
 
+DepartureNews::DepartureNews(Directory& directory, HeartbeatWriter& heartbeat_writer,
+                             const std::vector<Machine*>& neighbours)
+    : directory_(directory),
+      heartbeat_writer_(heartbeat_writer),
+      neighbours_(neighbours),
+      waits_(directory.job_size()),
+      turns_(burst_of_turns) {}
+
 void DepartureNews::announce(wire::Slot slot, bool refilled) {
   directory_.self().departures.note(slot, refilled);
   pass_on_changes(directory_.self());
@@ -30,7 +44,16 @@ void DepartureNews::hear(Machine& subject, const wire::Notice& notice) {
       notice.overdue * wire::departures_per_notice >= directory_.announced_slots(subject.id)) {
     return;
   }
+  std::vector<wire::PeerId> leavers;
+  for (std::size_t index = 0; index < wire::departures_per_notice; ++index) {
+    const wire::Slot slot{
+        static_cast<std::uint16_t>(notice.overdue * wire::departures_per_notice + index)};
+    if (subject.departures.has_left(slot)) leavers.push_back({subject.id, slot});
+  }
   subject.departures.merge(notice.overdue, notice.version);
+  std::ranges::copy_if(leavers, std::back_inserter(refilled_), [&](wire::PeerId leaver) {
+    return !subject.departures.has_left(leaver.slot);
+  });
   pass_on_changes(subject);
 }
 
@@ -74,9 +97,27 @@ bool DepartureNews::hear_from_stranger(const wire::AgentId& sender, ByteView not
 }
 
 /// Its neighbours might fall silent with it, and then no suspicion would bring the news. In a
-/// large job, floods for the leaves of all ranks at its end would drown the heartbeats.
+/// large job, floods for the leaves of all ranks at its end would drown the heartbeats, so there
+/// the changes take turns.
 void DepartureNews::pass_on_changes(Machine& subject) {
-  if (!directory_.is_large_job() && subject.departures.take_change()) tell_neighbours(subject);
+  if (!subject.departures.take_change()) return;
+  if (!directory_.is_large_job()) return tell_neighbours(subject);
+  if (!waits_[subject.id.value]) changed_.push_back(&subject);
+  waits_[subject.id.value] = true;
+}
+
+void DepartureNews::tick() {
+  if (++ticks_ % ticks_between_turns == 0) turns_.refill(1, burst_of_turns);
+  if (heartbeat_writer_.tidings.finished > 0 && ++ticks_since_finish_ <= quiet_ticks_after_finish)
+    return;
+  if (changed_.empty() || !turns_.take()) return;
+  for (std::size_t told = 0; told < wire::notices_per_heartbeat && !changed_.empty();
+       changed_.pop_front()) {
+    const Machine& subject = *changed_.front();
+    waits_[subject.id.value] = false;
+    tell_neighbours(subject);
+    told += subject.departures.words().size();
+  }
 }
 
 void DepartureNews::tell_neighbours(const Machine& subject) {

@@ -2,21 +2,26 @@
 // lost.
 #pragma once
 
+#include <deque>
+
 #include "core/membership/heartbeat_writer.hpp"
+#include "core/membership/token_bucket.hpp"
 
 namespace orrery::core {
 
 class DepartureNews {
  public:
   DepartureNews(Directory& directory, HeartbeatWriter& heartbeat_writer,
-                const std::vector<Machine*>& neighbours)
-      : directory_(directory), heartbeat_writer_(heartbeat_writer), neighbours_(neighbours) {}
+                const std::vector<Machine*>& neighbours);
 
   /// One of this machine's ranks has left.
   void announce(wire::Slot slot, bool refilled);
   void hear(Machine& subject, const wire::Notice& notice);
   /// Passes on all that is known of the subject's departures.
   void tell_neighbours(const Machine& subject);
+  /// In a large job, passes on some of the changes that wait.
+  void tick();
+  std::vector<wire::PeerId> take_refilled_slots() { return std::exchange(refilled_, {}); }
 
   void tell_strangers();
   bool hear_from_stranger(const wire::AgentId& sender, ByteView notices);
@@ -27,6 +32,12 @@ class DepartureNews {
   Directory& directory_;
   HeartbeatWriter& heartbeat_writer_;
   const std::vector<Machine*>& neighbours_;
+  std::deque<Machine*> changed_;
+  std::vector<bool> waits_;  ///< Whether each machine of the job is among those.
+  TokenBucket turns_;
+  std::size_t ticks_ = 0;
+  std::size_t ticks_since_finish_ = 0;
+  std::vector<wire::PeerId> refilled_;
 };
 
 }  // namespace orrery::core

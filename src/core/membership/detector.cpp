@@ -127,6 +127,7 @@ void Detector::tick() {
   isolated_ = isolated;
 
   news_flood_.tick();
+  departure_news_.tick();
   incarnation_order_.tick();
   if (unheard > 0) incarnation_order_.search_for_moved_machines();
   termination_.tick();

@@ -44,6 +44,8 @@ class Detector {
   void announce_departure(wire::Slot slot, bool refilled) {
     departure_news_.announce(slot, refilled);
   }
+  /// The leavers that, by the datagrams since the last call, have turned out to have successors.
+  std::vector<wire::PeerId> take_refilled_slots() { return departure_news_.take_refilled_slots(); }
   /// For every pong to say: the endpoints that have failed lately or are overdue, and the oldest
   /// sign of life among the others.
   void tell_of_endpoints(std::vector<FailureList::Entry> failures,
