@@ -169,6 +169,10 @@ void Sessions::flush(Instant now) {
 
 void Sessions::tick(Instant now) {
   heartbeat(now);
+  if (settings_.give_way && starvation_guard_.is_starved(now)) {
+    for (const core::SessionId id : active_)
+      StarvationGuard::make_give_way((*this)[id].memory.process());
+  }
   for (auto& session : std::exchange(lingering_, {})) destroy(std::move(session));
   for (const core::SessionId id : active_) {
     Session& session = (*this)[id];

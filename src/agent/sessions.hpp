@@ -7,6 +7,7 @@
 
 #include "agent/lenders.hpp"
 #include "agent/reporter.hpp"
+#include "agent/starvation_guard.hpp"
 #include "agent/unmapper.hpp"
 #include "core/engine.hpp"
 #include "ipc/cores.hpp"
@@ -142,6 +143,7 @@ class Sessions {
   Unmapper unmapper_;  ///< Before the sessions, so that their sockets close before it is awaited.
   ipc::Cores& cores_;
   Lenders& lenders_;
+  StarvationGuard starvation_guard_;
   os::Poller doorbells_;  ///< Watches nothing else.
   Descriptor own_process_;
   Descriptor table_file_;

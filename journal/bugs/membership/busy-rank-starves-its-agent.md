@@ -5,8 +5,14 @@
 **Cause.** That case pinned the rank and left the agents' cores to the kernel. With no core idle, an agent can be placed behind the rank's 2,500 threads, and its heartbeats stop for longer than a lease.
 The failed run was not traced. With the whole job on one core, the same error came in two runs of two, after 5.1 and 5.2 s.
 
-**What was done.** It is not fixed. The one case showed either of two bugs by chance, so it is now two. The older keeps the agents off the rank's core, with the same threads, time and verdict.
-This one puts them on it, and is open.
+The kernel's counts showed that an idle agent uses 2 ms of each second. Beside the threads it ran for about 0.6 ms at a time, with over a second between.
 
-**Not tried.** A real-time priority for the agent needs a privilege. A session of its own would give it a fair share where the kernel groups by session, but would also undo the niceness by which ranks give way to it.
-That needs the step timed anew.
+**Fix.** When a tick is 100 ms late and the host has 400 runnable threads, the agent gives each of its ranks that has 200 threads the niceness 19 (`StarvationGuard`). A thread then weighs a 68th as much.
+One call does that for the rank's process group, since a call for each thread would itself take a starved agent seconds.
+
+Raising the agent's own priority needs a privilege. A session of its own helps only where the kernel groups by session, and would undo the niceness by which ranks give way to it. Neither was tried.
+
+**Cost.** Such a rank keeps the lowest priority, also against other programs. `ORRERY_GIVE_WAY=off` prevents it. Nothing is gained in a job that runs at that priority already,
+or for a rank whose process group is not its own under another launcher.
+
+**Test.** The case of this name. For a while the older case kept the agents off the rank's core, and it no longer does.

@@ -31,6 +31,8 @@ A like program that slowed every port failed once with 47 senders at 30 Mbit/s, 
 **Why it is open.** To both ends, the third looks just like [a path that drops large packets](../../a-path-that-drops-large-packets.md), which must give its error within 5 s. So more time is no fix. More tries would be, on several connections at once, and that was not built.
 With the first two fixes, the case failed in 3 runs of 19, and with WARM=1 in 1 of 13, where 3 of 3 failed without them. With a queue of 20 ms, which drops about 30%, they were not seen to help.
 
+**A further attempt.** `TCP_THIN_LINEAR_TIMEOUTS` lets a connection with little in flight repeat a packet six times before it backs off. With a queue of 50 ms, four runs lost 4, 4, 4 and 1 senders with it, and 3, 5, 5 and 3 without. It was not kept.
+
 **Cost.** Where an echo takes over 100 ms, a connection that is really dead is replaced after up to 2 s instead of 1. The time until an error is as before.
 
 **Test.** The case, which is expected to fail now and then, and `ConnectionProgress.AConnectionGetsTenRoundTripsToMendALoss`.

@@ -10,7 +10,7 @@ int main(int count, char**) {
   // As the launcher's own binding would, this keeps the rank, and so its watchdog, on one core.
   cpu_set_t cores;
   CPU_ZERO(&cores);
-  CPU_SET(std::stoi(std::getenv("BUSY_CORE")), &cores);
+  CPU_SET(sched_getcpu(), &cores);
   if (std::getenv("ORRERY_RANK") == std::string("1")) sched_setaffinity(0, sizeof(cores), &cores);
   Job job = must(Job::join());
   const Group world = job.world();

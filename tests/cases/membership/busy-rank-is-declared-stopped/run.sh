@@ -10,11 +10,7 @@
 #   frozen process has none. Not tried. With CONTROL=1 there are 100 threads.
 . "$(dirname "$0")/../../lib.sh"
 native busy.cpp
-# The agents get the other cores. One that shares the rank's core is the subject of busy-rank-starves-its-agent.
-cores=$(/usr/bin/python3 -c 'import os; print(*os.sched_getaffinity(0), sep=",")')
-[[ $cores == *,* ]] || lacks "two cores"
-BUSY_CORE=${cores%%,*} STAGE=$work taskset -c "${cores#*,}" timeout 90 \
-  "$orrery" run --machines 2 -- "$work/busy" ${CONTROL:+control} > "$work/log" 2>&1 < /dev/null
+STAGE=$work timeout 90 "$orrery" run --machines 2 -- "$work/busy" ${CONTROL:+control} > "$work/log" 2>&1 < /dev/null
 cat "$work/log"
 verdict=$(grep -m1 -E "^(held|broken|cannot): " "$work/log") || cannot "the program gave no verdict"
 ${verdict%%:*} "${verdict#*: }"

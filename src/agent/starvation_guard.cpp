@@ -1,0 +1,62 @@
+#include "agent/starvation_guard.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <string_view>
+#include <utility>
+
+#include "base/descriptor.hpp"
+#include "core/timing.hpp"
+
+namespace orrery::agent {
+namespace {
+
+constexpr Duration late_gap = 3 * core::tick_interval;
+/// Beside fewer threads on a core, the agent's equal share is enough.
+constexpr std::size_t starving_crowd = 400;
+constexpr std::size_t many_threads = 200;
+constexpr int lowest_priority = 19;
+
+/// Of the whole host. The file reads "LOAD LOAD LOAD RUNNABLE/ALL LAST_ID".
+std::size_t runnable_threads() {
+  const Descriptor file(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> buffer{};
+  const ssize_t length = ::read(file.get(), buffer.data(), buffer.size());
+  std::string_view text(buffer.data(), std::max<ssize_t>(length, 0));
+  text = text.substr(0, text.find('/'));
+  text.remove_prefix(text.rfind(' ') + 1);
+  std::size_t count = 0;
+  std::from_chars(text.begin(), text.end(), count);
+  return count;
+}
+
+/// About so many, by the links of their folder. The files that count them visit each of them.
+std::size_t threads_of(pid_t process) {
+  struct stat status {};
+  return ::stat(fmt::format("/proc/{}/task", process).c_str(), &status) == 0 ? status.st_nlink : 0;
+}
+
+}  // namespace
+
+bool StarvationGuard::is_starved(Instant now) {
+  const Duration gap = now - std::exchange(last_tick_, now).value_or(now);
+  return gap >= late_gap && runnable_threads() >= starving_crowd;
+}
+
+/// A call for each thread would take a starved agent longer than a lease, so this needs a process
+/// group. That must be the rank's own, or one that the launcher of both has made for it.
+void StarvationGuard::make_give_way(pid_t rank) {
+  if (threads_of(rank) < many_threads) return;
+  const pid_t group = ::getpgid(rank);
+  if (group > 0 && group != ::getpgrp() && (group == rank || ::getsid(rank) == ::getsid(0)))
+    ::setpriority(PRIO_PGRP, static_cast<id_t>(group), lowest_priority);
+}
+
+}  // namespace orrery::agent
