@@ -61,7 +61,8 @@ std::int32_t create_hvector(int count, int length, std::ptrdiff_t stride,
 
 /// Open MPI 5 copies short blocks as arrays of their element's type. That rounds a stride to whole
 /// elements, and keeps only 80 bits of a number in quadruple precision. So where either could
-/// happen, the description that is used for copying gets bytes instead.
+/// happen, the description that is used for copying gets bytes instead. The flag makes a conversion
+/// to or from external32 use the other description, which still has the elements.
 std::int32_t commit(opal_datatype_t* type) {
   if (opal_datatype_is_committed(type) != 0) return OPAL_SUCCESS;
   const std::int32_t error = own_commit(type);
@@ -74,6 +75,7 @@ std::int32_t commit(opal_datatype_t* type) {
     if (!is_long && blocks.extent % static_cast<std::ptrdiff_t>(size) == 0) continue;
     blocks.common.type = OPAL_DATATYPE_UINT1;
     blocks.blocklen *= size;
+    type->flags |= OPAL_DATATYPE_OPTIMIZED_RESTRICTED;
   }
   return error;
 }

@@ -42,6 +42,23 @@ void check_all(const char* name, MPI_Datatype real, MPI_Datatype complex) {
   MPI_Type_free(&spaced);
 }
 
+/// The stride is no multiple of the element.
+void check_spaced_shorts() {
+  MPI_Datatype spaced;
+  MPI_Type_create_hvector(2, 1, 3, MPI_SHORT, &spaced);
+  MPI_Type_commit(&spaced);
+  const struct [[gnu::packed]] {
+    short first = 0x0102;
+    char gap = 0;
+    short second = 0x0304;
+  } numbers;
+  std::array<char, 4> packed{};
+  MPI_Aint position = 0;
+  MPI_Pack_external("external32", &numbers, 1, spaced, packed.data(), packed.size(), &position);
+  if (packed != std::array<char, 4>{1, 2, 3, 4}) std::puts("WRONG: the bytes of spaced shorts");
+  MPI_Type_free(&spaced);
+}
+
 void pack_both_formats() {
   const int lengths[] = {1, 1};
   const MPI_Aint places[] = {0, 16};
@@ -60,6 +77,7 @@ void pack_both_formats() {
 int main(int count, char** /*arguments*/) {
   MPI_Init(nullptr, nullptr);
   if (count > 1) pack_both_formats();
+  check_spaced_shorts();
   check_all<long double>("long double", MPI_LONG_DOUBLE, MPI_C_LONG_DOUBLE_COMPLEX);
   check_all<__float128>("quadruple precision", MPI_REAL16, MPI_COMPLEX32);
   std::puts("done");
