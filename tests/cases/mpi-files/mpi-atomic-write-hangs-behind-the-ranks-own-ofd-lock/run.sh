@@ -7,7 +7,8 @@
 mpi_program own.c -w
 mpi_program kept.c -w -rdynamic
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
-[ "$(timeout 60 mpirun.openmpi --bind-to none -n 1 "$work/own" "$work/file")" = written ] || cannot "the write did not end under mpirun"
+# Open MPI 5 hangs behind this kind of lock itself, so the program is tried under mpirun with the other kind.
+[ "$(timeout 60 mpirun.openmpi --bind-to none -n 1 "$work/own" "$work/file" control)" = written ] || cannot "the write did not end under mpirun"
 for path in "--mpi-transport open-mpi" "--mpi-transport orrery"; do
   said=$(timeout -k 2 60 "$orrery" run $path --machines 1 --ranks-per-machine 1 -- "$work/own" "$work/file" ${CONTROL:+control} 2> /dev/null < /dev/null)
   [ "$said" = written ] || broken "with $path, the write gave: ${said:-nothing within 60 s}"
