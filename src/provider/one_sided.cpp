@@ -57,6 +57,9 @@ ssize_t Endpoint::admit_update(Operation operation, const Transfer& transfer) {
   if (!is_injection) return 0;
   const Rank to = peers_->rank_of(transfer.peer);
   if (to == no_rank) return -FI_EINVAL;
+  // The fate of earlier ones tells that a member has left, and the program may never read a queue.
+  while (collect_finished()) {
+  }
   peers_->ask(to);
   return admit_injection(operation, to);
 }

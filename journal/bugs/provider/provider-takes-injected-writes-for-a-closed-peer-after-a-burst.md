@@ -4,8 +4,8 @@
 
 **Found by.** The independent test of the last fixes to the provider, by a model.
 
-**Likely cause.** Endpoint::track in src/provider/completions.cpp collects finished requests only when no place is vacant, and the burst has left many. Peers::check_injections sees only buffer-only sends.
+**Cause.** `Endpoint::track` collects finished requests only when no place is vacant, and the burst has left many. `Peers::check_injections` sees only sends.
 
-**Fix.** None has been tried. The finder's idea: Collect finished requests in Endpoint::admit_update, once a millisecond. Not tried.
+**Fix.** Each injected write or atomic first collects the finished requests. One write is now accepted, and the rest are refused.
 
-**Test.** The case of this name, which is marked as open.
+**Test.** The case of this name.
