@@ -21,7 +21,7 @@ bootstrap::Environment rank_environment(const JobPlan& plan, const LocalMachine&
   environment.set(variable::spare_cores, fmt::to_string(fmt::join(machine.cores.spare, ",")));
   environment.set(Secret::variable, plan.phrase);
   forbid_running_alone(plan, environment);
-  configure_open_mpi(plan, machine, seat.table.machines[machine.id.value].address, environment);
+  configure_open_mpi(plan, machine, seat.table, environment);
   if (!plan.folder.empty()) tell_place_as_mpirun_does(seat.table, rank, environment);
   return environment;
 }

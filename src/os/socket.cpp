@@ -178,6 +178,14 @@ Outcome<wire::NetworkAddress> local_address(const Descriptor& socket) {
   return from_kernel(kernel);
 }
 
+Outcome<wire::NetworkAddress> source_towards(const wire::NetworkAddress& address) {
+  const SocketAddress kernel(address);
+  const Descriptor socket(::socket(kernel.family(), SOCK_DGRAM | socket_flags, 0));
+  if (!socket || ::connect(socket.get(), kernel.get(), kernel.length()) != 0)
+    return system_failure("find a route");
+  return local_address(socket);
+}
+
 Outcome<wire::NetworkAddress> remote_address(const Descriptor& socket) {
   sockaddr_storage storage{};
   socklen_t length = sizeof(storage);

@@ -33,6 +33,8 @@ std::string to_string(const wire::NetworkAddress& address);
 bool is_loopback(const wire::NetworkAddress& address);
 bool is_ipv4(const wire::NetworkAddress& address);
 Outcome<wire::NetworkAddress> local_address(const Descriptor& socket);
+/// This host's address on the route to that one. Nothing is sent.
+Outcome<wire::NetworkAddress> source_towards(const wire::NetworkAddress& address);
 /// Fails unless the socket is connected.
 Outcome<wire::NetworkAddress> remote_address(const Descriptor& socket);
 

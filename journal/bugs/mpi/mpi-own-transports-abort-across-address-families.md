@@ -4,8 +4,8 @@
 
 **Found by.** The independent test of the fixes to the launcher, by a model.
 
-**Likely cause.** select_tcp_interface in src/launch/mpi/open_mpi.cpp turns off, on each machine, the family that its own agent doesn't have. The fix of machines-of-two-address-families-lose-each-other covers only the agents' datagrams.
+**Cause.** On each machine, the launcher turned off the family that its own agent doesn't have.
 
-**Fix.** None has been tried. The finder's idea: Choose one family for the whole job from its table, or turn off neither where the table has both.
+**Fix.** Open MPI's TCP uses the family of machine 0's agent everywhere. A machine whose agent has the other takes its own address on the route to machine 0.
 
-**Test.** The case of this name, which is marked as open.
+**Test.** The case of this name.

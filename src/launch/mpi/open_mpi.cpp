@@ -101,6 +101,14 @@ bool files_choose_interfaces(const Environment& environment) {
   return false;
 }
 
+/// It is the agent's, unless that is of another family than machine 0's. Open MPI joins only
+/// addresses of one family.
+wire::NetworkAddress address_for_tcp(const wire::JobTable& table, wire::MachineId machine) {
+  const wire::NetworkAddress& own = table.machines[machine.value].address;
+  const wire::NetworkAddress& first = table.machines.front().address;
+  return os::is_ipv4(own) == os::is_ipv4(first) ? own : os::source_towards(first).value_or(own);
+}
+
 /// Left to itself, Open MPI uses every interface but loopback, and hangs on one that doesn't lead
 /// to its peer, such as a container bridge. The agent's interface is known to lead there.
 void select_tcp_interface(const wire::NetworkAddress& agent_address, Environment& environment) {
@@ -177,7 +185,7 @@ bool may_share_cores(const JobPlan& plan, const LocalMachine& machine) {
 }  // namespace
 
 void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
-                        const wire::NetworkAddress& agent_address, Environment& environment) {
+                        const wire::JobTable& table, Environment& environment) {
   insist_on_launcher(plan, environment);
   if (plan.folder.empty()) return;
 
@@ -192,7 +200,7 @@ void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
        {"btl_vader_backing_directory", "osc_sm_backing_directory", "osc_rdma_backing_directory"}) {
     set_parameter(environment, name, plan.folder_of(machine.id));
   }
-  select_tcp_interface(agent_address, environment);
+  select_tcp_interface(address_for_tcp(table, machine.id), environment);
   set_parameters(environment, open_mpi_parameters::for_right_answers);
   if (!runs_over_orrery(plan)) select_sound_algorithms(environment);
   // The PMIx server can't start or connect jobs.

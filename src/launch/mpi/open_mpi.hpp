@@ -6,11 +6,9 @@
 
 namespace orrery::launch {
 
-/// Adds Open MPI's variables, except those that the user has set. `agent_address` is where the
-/// other machines reach this one.
+/// Adds Open MPI's variables, except those that the user has set.
 void configure_open_mpi(const JobPlan& plan, const LocalMachine& machine,
-                        const wire::NetworkAddress& agent_address,
-                        bootstrap::Environment& environment);
+                        const wire::JobTable& table, bootstrap::Environment& environment);
 
 /// Sets the variables that Open MPI documents for programs and their scripts.
 void tell_place_as_mpirun_does(const wire::JobTable& table, Rank rank,

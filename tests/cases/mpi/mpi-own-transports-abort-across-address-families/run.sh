@@ -2,12 +2,9 @@
 # Bug: Two hosts each have IPv4 and IPv6, and reach each other by both. They meet over IPv6, and one has `--listen eth0`, which gives its agent the IPv4
 #   address. Native jobs now work like that, but MPI on Open MPI's transports aborts in its first collective: the processes are "unable to reach each other".
 # Found by: the independent test of the fixes to the launcher, by a model.
-# Kind: false error
-# Takes: an unusual setting (agents of two address families, and --mpi-transport open-mpi)
 # Promise: docs/running.md: "`--listen HOST[:PORT]` or `--listen INTERFACE` chooses another", as long as machines "reach each other at their own addresses".
 # Cause: select_tcp_interface in src/launch/mpi/open_mpi.cpp turns off, on each machine, the family that its own agent doesn't have. The fix of
 #   machines-of-two-address-families-lose-each-other covers only the agents' datagrams.
-# Fix: Choose one family for the whole job from its table, or turn off neither where the table has both.
 # Seen: 4 of 4 runs. The control, without --listen: 0 of 2. At 1eade504: 2 of 2.
 . "$(dirname "$0")/../../lib.sh"
 mpi_program sum.c
