@@ -33,6 +33,3 @@ The first run failed at least 15 of the 212 tests of MPI and the launcher. With 
 
 Communicators from sessions are refused, with Open MPI's own message. They need groups in the launcher's PMIx server, and identifiers of 128 bits in the messaging component.
 MPICH's test suite and the real programs have not been run on version 5, and nothing has been timed there.
-
-Version 5 locks each range that it writes, on local disks too. So a write waits for another process's own lock, as under its `mpirun`, and `mpi-atomic-write-waits-for-another-ranks-own-lock` fails there.
-Of the other cases on files, 35 hold, and one can't run because `mpirun` itself hangs in it.

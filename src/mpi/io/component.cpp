@@ -5,8 +5,10 @@
 // This needs the configuration that the header above has brought in.
 #include <ompi/mca/io/base/base.h>
 
+#include "mpi/io/closing.hpp"
 #include "mpi/io/data_access.hpp"
 #include "mpi/io/displacement.hpp"
+#include "mpi/io/failed_views.hpp"
 #include "mpi/io/repairs.hpp"
 #include "mpi/io/representation.hpp"
 #include "mpi/io/requests.hpp"
@@ -36,10 +38,12 @@ int open_file(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*
   take_over_data_access(file);
   take_over_requests(file);
   repair_calls(file);
+  take_over_closing(file);
   take_over_representation(file);
   // Only some files get this one, so no call that all files share may be put around it.
   take_over_current_displacement(file);
   check_calls(file);
+  undo_failed_views(file);
   return OMPI_SUCCESS;
 }
 

@@ -102,7 +102,24 @@ int set_atomicity(MPI_File file, int flag) {
   return error;
 }
 
+template <typename Value>
+bool is_zero(const char* framework, const char* component, const char* parameter) {
+  const Value* value = nullptr;
+  const int index = mca_base_var_find("ompi", framework, component, parameter);
+  return index >= 0 && mca_base_var_get_value(index, &value, nullptr, nullptr) == OPAL_SUCCESS &&
+         *value == Value{};
+}
+
 }  // namespace
+
+void drop_needless_locks(ompio_file_t& state) {
+  const bool is_default_for_ranges =
+      (state.f_flags & (OMPIO_LOCK_NEVER | OMPIO_LOCK_ENTIRE_FILE)) == 0 &&
+      std::string_view(state.f_fs_component->mca_component_name) == "ufs" &&
+      is_zero<int>("fs", "ufs", "lock_algorithm");
+  if (is_default_for_ranges && is_zero<bool>("fbtl", "posix", "write_datasieving"))
+    state.f_flags |= OMPIO_LOCK_NEVER;
+}
 
 void take_over_data_access(MPI_File file) {
   if (!has_descriptor(file)) return;

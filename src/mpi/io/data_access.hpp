@@ -4,9 +4,13 @@
 // lost rank. It also ignores the failure of a read or a write, so that error goes past it.
 #pragma once
 
-#include "mpi/open_mpi.hpp"
+#include "mpi/io/ompio.hpp"
 
 namespace orrery::mpi::io {
+
+/// Open MPI 5 locks each range even on a local disk, and so waits for a program's own locks. Only
+/// writes that sieve need that. This is for a file that has just been opened.
+void drop_needless_locks(ompio_file_t& state);
 
 void take_over_data_access(MPI_File file);
 

@@ -9,7 +9,6 @@ namespace orrery::mpi::io {
 namespace {
 
 std::atomic<mca_io_base_module_file_seek_fn_t> own_seek = nullptr;
-std::atomic<mca_io_base_module_file_close_fn_t> own_close = nullptr;
 
 int under_mutex(MPI_File file, const auto& call) {
   OPAL_THREAD_LOCK(&file->f_lock);
@@ -59,14 +58,6 @@ int preallocate(MPI_File file, MPI_Offset size) {
   return error != OMPI_SUCCESS ? error : outcome;
 }
 
-/// The shared pointer is closed before Open MPI's barrier, so that its side file is gone when any
-/// member returns. Open MPI's own closes it afterwards, and not at all if that barrier fails.
-int close(MPI_File file) {
-  ompio_file_t& state = state_of(file);
-  state.f_sharedfp->sharedfp_file_close(&state);
-  return own_close.load()(file);
-}
-
 }  // namespace
 
 void repair_calls(MPI_File file) {
@@ -75,8 +66,6 @@ void repair_calls(MPI_File file) {
   table.io_module_file_read_all = read_all;
   table.io_module_file_get_byte_offset = get_byte_offset;
   own_seek = std::exchange(table.io_module_file_seek, seek);
-  if (has_orrerys_pointer(state_of(file)))
-    own_close = std::exchange(table.io_module_file_close, close);
   if (has_descriptor(file)) table.io_module_file_preallocate = preallocate;
 }
 

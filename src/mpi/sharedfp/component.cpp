@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "mpi/io/agreement.hpp"
+#include "mpi/io/data_access.hpp"
 #include "mpi/io/ompio.hpp"
 #include "mpi/io/representation.hpp"
 #include "mpi/io/view.hpp"
@@ -122,6 +123,7 @@ int prepare(ompio_file_t* state) {
 int open(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*hints*/,
          ompio_file_t* state) {
   auto pointer = std::make_unique<SharedPointer>(comm);
+  io::drop_needless_locks(*state);
   const bool needs_locks = (state->f_flags & OMPIO_LOCK_NEVER) == 0;
   if (const int error = pointer->open(state->f_comm, state->f_fullfilename, needs_locks))
     return error;

@@ -116,14 +116,15 @@ void SharedPointer::unmap() {
 
 /// After a loss the members close at different times. The last removes the side file, as on NFS
 /// that would take it from the others. Those include a lost one that still runs.
-void SharedPointer::close() {
+bool SharedPointer::close() {
   if (mapping_ != nullptr) unmap();
-  if (!exists()) return;
+  if (!exists()) return true;
   sign(descriptor_, F_OFD_SETLK, F_UNLCK);
   const bool is_last = sign(descriptor_, F_OFD_GETLK, F_WRLCK) == F_UNLCK;
   const std::string present_path = present_path_of(descriptor_);
   ::close(std::exchange(descriptor_, -1));
   if (is_last && ::unlink(path_.c_str()) != 0) ::unlink(present_path.c_str());
+  return is_last;
 }
 
 Position SharedPointer::change_in_side_file(const auto& change) {

@@ -46,6 +46,9 @@ class SharedPointer {
   Position advance(MPI_Offset bytes);
   Position move_to(MPI_Offset position);
 
+  /// Returns false if the members are on several machines, and another still has it open.
+  bool close();
+
  private:
   struct Content {
     MPI_Offset position = 0;
@@ -57,7 +60,6 @@ class SharedPointer {
   void adopt(int descriptor, const std::string& path);
   bool map();
   void unmap();
-  void close();
   Position change_in_side_file(const auto& change);
 
   MPI_Comm comm_;
