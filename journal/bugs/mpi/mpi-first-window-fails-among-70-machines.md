@@ -4,8 +4,8 @@
 
 **Found by.** The independent test of suspected and documented bugs, by a model.
 
-**Likely cause.** A guess: in src/mpi/osc/conference.cpp every member sends to every other, and `Conference::await` spins while the agents open 2,415 links.
+**Cause.** In each step of the making, every member sent to every other, and spun while the agents opened 2,415 links. That this load made them miss their leases was not traced.
 
-**Fix.** None has been tried. The finder's idea: Sleep in `await` as other calls do, and trade along a tree (mpi-window-links-every-two-machines).
+**Fix.** Above 64 members, the cards and verdicts travel in rounds that double their distance. A member that has failed sends empty messages in the remaining rounds, so all hear of it. Among 70 machines, a window now takes a machine from 8 links to 15, and not to 69. The case's call takes 2 s.
 
-**Test.** The case of this name, which is marked as open.
+**Test.** The case of this name, which failed in 3 of the finder's 5 runs, and `mpi-window-links-every-two-machines`, which counts the links.

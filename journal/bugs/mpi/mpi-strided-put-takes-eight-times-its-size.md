@@ -4,8 +4,10 @@
 
 **Found by.** The independent test of stress and long jobs, by a model.
 
-**Likely cause.** src/mpi/pieces.cpp, `flatten`, lists every block in 16 B, in a vector that doubles. `Transfer::plan` in src/mpi/osc/access.cpp does that for the whole of the target's, the origin's and the result's type before the first record leaves, and nothing on the way to MPI's C call catches the exception.
+**Cause.** Before the first record left, every block of the target's, the origin's and the result's type was listed in 16 B, in a vector that doubles.
 
-**Fix.** None has been tried. The finder's idea: Let `Cursor` keep the convertor and take one record's pieces at a time, and check the bounds by the type's true extent. Gets and accumulates share the code, on both transports. Turn `bad_alloc` into MPI_ERR_NO_MEM at the entries of src/mpi/osc/module.cpp.
+**Fix.** `Cursor` in src/mpi/pieces.cpp keeps Open MPI's walk over the type, and lists 2,048 pieces at a time. Puts, gets and accumulates share it, in records and in place. The put now takes 5 MB.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** A target's type with more pieces is walked once more, for its bounds. For an accumulate in place, each type is also walked for its alignment.
+
+**Test.** The case of this name.

@@ -6,6 +6,6 @@
 
 **Likely cause.** src/mpi/osc/conference.cpp, `Conference::start_trade`: each of the two or four steps sends from every member to every other. src/mpi/pml/topologies.cpp hands out a graph's edges by all-to-alls.
 
-**Fix.** None has been tried. The finder's idea: Gather the cards and agree along the binomial graph, on the conference's own tag. Hand out the edges by a sparse exchange.
+**Fix.** [Windows are mended](mpi-first-window-fails-among-70-machines.md): among 70 machines one takes a machine from 8 links to 15. A graph still takes it to 69, and no fix for that has been tried. It needs a sparse exchange of the edges.
 
 **Test.** The case of this name, which is marked as open.

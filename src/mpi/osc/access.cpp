@@ -8,11 +8,10 @@ namespace {
 
 /// The size of every predefined element divides this. Pairs have 6, 12 and 20 bytes.
 constexpr std::size_t granule = 480;
-constexpr std::size_t few_pieces = 2048;
 constexpr std::size_t length_with_few_pieces = 200 * granule;
 /// At worst, each byte is a piece.
 constexpr std::size_t length_with_many_pieces = 16 * granule;
-static_assert(sizeof(Record) + length_with_few_pieces + few_pieces * sizeof(Piece) <=
+static_assert(sizeof(Record) + length_with_few_pieces + Cursor::few_pieces * sizeof(Piece) <=
               Exchange::longest_parcel);
 static_assert(sizeof(Record) + length_with_many_pieces * (1 + sizeof(Piece)) <=
               Exchange::longest_parcel);
@@ -24,60 +23,43 @@ Effect effect_of(const Access& access) {
 }
 
 /// The first `length` bytes of a place, relative to the window's base. Nothing if they lie outside.
-std::optional<Pieces> locate(const Place& place, std::size_t length, const Member& target,
+std::optional<Cursor> locate(const Place& place, std::size_t length, const Member& target,
                              bool dynamic) {
-  Pieces pieces = flatten(place.count, place.type);
-  if (length < place.count * place.type->super.size)
-    pieces = Cursor(std::move(pieces)).take(length);
-  for (Piece& piece : pieces) {
-    std::ptrdiff_t start = 0;
-    if (__builtin_mul_overflow(place.displacement, target.unit, &start) ||
-        __builtin_add_overflow(start, piece.at, &piece.at)) {
-      return std::nullopt;
-    }
-    const auto at = static_cast<std::size_t>(piece.at);
-    if (!dynamic && (at > target.size || piece.length > target.size - at)) return std::nullopt;
-  }
+  std::ptrdiff_t start = 0;
+  if (__builtin_mul_overflow(place.displacement, target.unit, &start) && length > 0)
+    return std::nullopt;
+  Cursor pieces(place.count, place.type, length, start);
+  const auto fits = [&](Piece piece) {
+    std::ptrdiff_t unused = 0;
+    const bool wraps = __builtin_sub_overflow(piece.at, start, &unused) ||
+                       __builtin_add_overflow(piece.at, piece.length, &unused);
+    return !wraps && (dynamic || target.contains(piece));
+  };
+  if (!pieces.all_of(fits)) return std::nullopt;
   return pieces;
 }
 
 /// Walks over the bytes of a buffer's pieces. One that has none is null, and never ends.
 class Walk {
  public:
-  Walk(const void* base, const Pieces& pieces) : base_(base), rest_(pieces) {}
+  Walk(const void* base, const Cursor& pieces) : base_(base), rest_(pieces.copy()) {}
 
   [[nodiscard]] char* here() const {
-    return rest_.empty() ? nullptr : place(base_, rest_.front().at) + passed_;
+    return rest_.is_over() ? nullptr : place(base_, rest_.front().at);
   }
   [[nodiscard]] std::size_t run() const {
-    return rest_.empty() ? SIZE_MAX : rest_.front().length - passed_;
+    return rest_.is_over() ? SIZE_MAX : rest_.front().length;
   }
   void pass(std::size_t length) {
-    const bool ends_piece = length == run();
-    passed_ = ends_piece ? 0 : passed_ + length;
-    if (ends_piece) rest_ = rest_.subspan(1);
+    if (!rest_.is_over()) rest_.pass(length);
   }
 
  private:
   const void* base_;
-  std::span<const Piece> rest_;
-  std::size_t passed_ = 0;
+  Cursor rest_;
 };
 
 }  // namespace
-
-Pieces Cursor::take(std::size_t length) {
-  Pieces taken;
-  while (length > 0 && next_ < pieces_.size()) {
-    Piece& piece = pieces_[next_];
-    const std::size_t part = std::min(piece.length, length);
-    if (part > 0) taken.push_back({piece.at, part});
-    piece = {piece.at + static_cast<std::ptrdiff_t>(part), piece.length - part};
-    length -= part;
-    if (piece.length == 0) ++next_;
-  }
-  return taken;
-}
 
 /// As with a message, what is moved may be shorter than the buffer that it goes to.
 tl::expected<Transfer, int> Transfer::plan(const Access& access, const Member& target,
@@ -106,11 +88,10 @@ tl::expected<Transfer, int> Transfer::plan(const Access& access, const Member& t
 
   auto pieces = locate(access.target, transfer.length_left_, target, dynamic);
   if (!pieces) return tl::unexpected(MPI_ERR_RMA_RANGE);
-  transfer.target_ = Cursor(std::move(*pieces));
-  if (transfer.operand_left_ > 0) {
-    transfer.operand_ = Cursor(flatten(access.operand.count, access.operand.type));
-  }
-  if (form.fetches) transfer.result_ = Cursor(flatten(access.result->count, access.result->type));
+  transfer.target_ = std::move(*pieces);
+  if (transfer.operand_left_ > 0)
+    transfer.operand_ = Cursor(access.operand.count, access.operand.type, transfer.operand_left_);
+  if (form.fetches) transfer.result_ = Cursor(access.result->count, access.result->type, room);
   return transfer;
 }
 
@@ -119,16 +100,16 @@ bool Transfer::can_be_in_place(const char* base) const {
   const auto is_aligned = [&](Piece piece) {
     return is_whole(form_, reinterpret_cast<std::uintptr_t>(place(base, piece.at)) | piece.length);
   };
+  const auto has_whole_length = [&](Piece piece) { return is_whole(form_, piece.length); };
   return suits_cells(form_) && (operand_left_ == 0 || operand_left_ == length_left_) &&
-         std::ranges::all_of(target_.pieces(), is_aligned) &&
-         has_whole_elements(form_, operand_.pieces()) &&
-         has_whole_elements(form_, result_.pieces());
+         target_.all_of(is_aligned) && operand_.all_of(has_whole_length) &&
+         result_.all_of(has_whole_length);
 }
 
 void Transfer::make_in_place(char* base, const Gate& gate) const {
-  Walk target(base, target_.pieces());
-  Walk operand(access_.operand.base, operand_.pieces());
-  Walk result(access_.result ? access_.result->base : nullptr, result_.pieces());
+  Walk target(base, target_);
+  Walk operand(access_.operand.base, operand_);
+  Walk result(access_.result ? access_.result->base : nullptr, result_);
   const auto* expected = static_cast<const char*>(access_.expected.value_or(Buffer{}).base);
   for (std::size_t left = length_left_; left > 0;) {
     const std::size_t run = std::min({left, target.run(), operand.run(), result.run()});
@@ -147,19 +128,18 @@ void Transfer::make_in_place(char* base, const Gate& gate) const {
 
 bool Transfer::try_directly(Origin& origin) const {
   const Cursor& own = form_.fetches ? result_ : operand_;
-  if (access_.is_atomic || target_.piece_count() != 1 || own.piece_count() != 1) return false;
+  if (access_.is_atomic || !target_.has_one_piece() || !own.has_one_piece()) return false;
   const void* base = access_.result.value_or(access_.operand).base;
   return origin.try_to_transfer({.target = access_.target.rank,
-                                 .offset = static_cast<std::size_t>(target_.start()),
-                                 .bytes = {place(base, own.start()), length_left_},
+                                 .offset = static_cast<std::size_t>(target_.front().at),
+                                 .bytes = {place(base, own.front().at), length_left_},
                                  .reads = form_.fetches,
                                  .request = access_.request});
 }
 
 bool Transfer::issue_next(Origin& origin) {
-  const std::size_t length =
-      std::min(length_left_, target_.piece_count() <= few_pieces ? length_with_few_pieces
-                                                                 : length_with_many_pieces);
+  const std::size_t length = std::min(
+      length_left_, target_.has_few_pieces() ? length_with_few_pieces : length_with_many_pieces);
   const std::size_t operand_length = std::min(length, operand_left_);
   length_left_ -= length;
   operand_left_ -= operand_length;

@@ -34,22 +34,6 @@ struct Access {
   WindowRequest* request = nullptr;
 };
 
-/// Hands out the pieces of a buffer, so many bytes at a time.
-class Cursor {
- public:
-  Cursor() = default;
-  explicit Cursor(Pieces pieces) : pieces_(std::move(pieces)) {}
-
-  [[nodiscard]] std::size_t piece_count() const { return pieces_.size(); }
-  [[nodiscard]] std::ptrdiff_t start() const { return pieces_.front().at; }
-  [[nodiscard]] const Pieces& pieces() const { return pieces_; }
-  Pieces take(std::size_t length);
-
- private:
-  Pieces pieces_;
-  std::size_t next_ = 0;
-};
-
 /// An access on its way out. No record ends inside an element, so each element changes atomically.
 class Transfer {
  public:

@@ -7,6 +7,10 @@
 namespace orrery::mpi::osc {
 namespace {
 
+/// Once an origin is lost, the live ones have this long to end their part of the epoch. With the
+/// time that a loss takes to show, that stays within 5 s.
+constexpr std::chrono::milliseconds patience_for_origins{500};
+
 /// For a call that tells the program how far other members have come.
 int after_synchronizing(Service::Lock& held, int error) {
   held.unlock();
@@ -100,9 +104,18 @@ int Window::test(int* over) {
   return *over != 0 ? after_synchronizing(held, end_exposure()) : MPI_SUCCESS;
 }
 
-bool Window::is_exposure_over() const {
-  return std::ranges::all_of(
-      *origins_, [&](int origin) { return completes_.contains(origin) || roster_[origin].lost; });
+bool Window::is_exposure_over() {
+  const auto is_awaited = [&](int origin) {
+    return !roster_[origin].lost && !completes_.contains(origin);
+  };
+  const auto has_failed = [&](int origin) {
+    return roster_[origin].lost && !completes_.contains(origin);
+  };
+  if (std::ranges::none_of(*origins_, is_awaited)) return true;
+  if (first_loss_.empty() || std::ranges::none_of(*origins_, has_failed)) return false;
+  const auto now = std::chrono::steady_clock::now();
+  if (!exposure_ends_at_) exposure_ends_at_ = now + patience_for_origins;
+  return now >= *exposure_ends_at_;
 }
 
 int Window::end_exposure() {
@@ -110,8 +123,10 @@ int Window::end_exposure() {
   for (const int origin : *origins_) {
     const auto complete = completes_.extract(origin);
     if (!complete || error == MPI_SUCCESS) error = complete ? complete.mapped() : error_of_loss;
+    if (!complete && !roster_[origin].lost) latecomers_.insert(origin);
   }
   origins_.reset();
+  exposure_ends_at_.reset();
   return outcome(error);
 }
 

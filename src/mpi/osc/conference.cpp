@@ -16,6 +16,9 @@ constexpr int tag = -4;
 /// so an error still comes within 5 s of the later of that and the fault.
 constexpr std::chrono::seconds patience_for_returns{3};
 
+/// More members trade in rounds, as messages between all of them would link every two machines.
+constexpr int most_that_trade_directly = 64;
+
 /// An abandoned collective may still use its buffer and its communicator, so both stay for good.
 void abandon(std::vector<std::byte> buffer, MPI_Comm comm) {
   static std::mutex mutex;
@@ -62,23 +65,64 @@ int Conference::await_returns() const {
   return MPI_SUCCESS;
 }
 
-/// Goes on after an error, so that the members stay in step.
-int Conference::start_trade(std::byte* parts, std::size_t length,
-                            std::vector<MPI_Request>& requests) const {
-  int first_error = MPI_SUCCESS;
-  MPI_Request request = nullptr;
-  const auto note = [&](int error) {
-    if (error == MPI_SUCCESS) requests.push_back(request);
-    if (first_error == MPI_SUCCESS) first_error = error;
-  };
-  for (int rank = 0; rank < ompi_comm_size(comm_); ++rank) {
-    if (rank == own_rank()) continue;
-    note(mca_pml.pml_irecv(parts + length * rank, length, MPI_BYTE, rank, tag, comm_, &request));
-    note(mca_pml.pml_isend(parts + length * own_rank(), length, MPI_BYTE, rank, tag,
-                           MCA_PML_BASE_SEND_STANDARD, comm_, &request));
+/// The messages of one collective. It goes on after an error, so that the members stay in step.
+class Conference::Trade {
+ public:
+  Trade(const Conference& conference, ConstBytes own)
+      : conference_(conference), length_(own.size()), parts_(length_ * conference.members_.size()) {
+    std::ranges::copy(own, parts_.begin());
   }
-  return first_error;
-}
+
+  /// Sends the first `count` parts to the member that far before this one, and receives as many
+  /// from the one that far after it. A message without parts tells of an error.
+  void start(int distance, int count) {
+    MPI_Comm comm = conference_.comm_;
+    const int size = ompi_comm_size(comm);
+    const int own = conference_.own_rank();
+    const std::size_t length = length_ * count;
+    MPI_Request request = nullptr;
+    const auto keep = [&](int error, std::size_t awaited) {
+      if (error == MPI_SUCCESS) started_.emplace_back(request, awaited);
+      note(error);
+    };
+    keep(mca_pml.pml_irecv(&parts_[length_ * distance], length, MPI_BYTE, (own + distance) % size,
+                           tag, comm, &request),
+         length);
+    keep(mca_pml.pml_isend(parts_.data(), error_ == MPI_SUCCESS ? length : 0, MPI_BYTE,
+                           (own + size - distance) % size, tag, MCA_PML_BASE_SEND_STANDARD, comm,
+                           &request),
+         0);
+  }
+
+  void await() {
+    for (auto [request, awaited] : std::exchange(started_, {})) {
+      abandoned_ = abandoned_ || !conference_.await(request);
+      note(abandoned_ ? error_of_loss : request->req_status.MPI_ERROR);
+      if (error_ == MPI_SUCCESS && request->req_status._ucount < awaited) error_ = error_of_loss;
+      ompi_request_free(&request);
+    }
+  }
+
+  int finish(Bytes all) {
+    await();
+    const auto first = parts_.end() - static_cast<std::ptrdiff_t>(length_ * conference_.own_rank());
+    if (error_ == MPI_SUCCESS) std::ranges::rotate_copy(parts_, first, all.begin());
+    if (abandoned_) abandon(std::move(parts_), conference_.comm_);
+    return error_;
+  }
+
+ private:
+  void note(int error) {
+    if (error_ == MPI_SUCCESS) error_ = error;
+  }
+
+  const Conference& conference_;
+  std::size_t length_;
+  std::vector<std::byte> parts_;                              ///< This member's comes first.
+  std::vector<std::pair<MPI_Request, std::size_t>> started_;  ///< With the bytes that must come.
+  int error_ = MPI_SUCCESS;
+  bool abandoned_ = false;
+};
 
 bool Conference::await(MPI_Request request) const {
   while (!has_ended(request)) {
@@ -89,19 +133,17 @@ bool Conference::await(MPI_Request request) const {
 }
 
 int Conference::gather(ConstBytes own, Bytes all) const {
-  std::vector<std::byte> parts(all.size());
-  std::ranges::copy(own, parts.data() + own.size() * own_rank());
-  std::vector<MPI_Request> requests;
-  int error = start_trade(parts.data(), own.size(), requests);
-  bool abandoned = false;
-  for (MPI_Request request : requests) {
-    abandoned = abandoned || !await(request);
-    if (error == MPI_SUCCESS) error = abandoned ? error_of_loss : request->req_status.MPI_ERROR;
-    ompi_request_free(&request);
+  const int size = ompi_comm_size(comm_);
+  Trade trade(*this, own);
+  if (size <= most_that_trade_directly) {
+    for (int distance = 1; distance < size; ++distance) trade.start(distance, 1);
+  } else {
+    for (int distance = 1; distance < size; distance *= 2) {
+      trade.start(distance, std::min(distance, size - distance));
+      trade.await();
+    }
   }
-  if (error == MPI_SUCCESS) std::ranges::copy(parts, all.begin());
-  if (abandoned) abandon(std::move(parts), comm_);
-  return error;
+  return trade.finish(all);
 }
 
 int Conference::broadcast(Bytes value) const {

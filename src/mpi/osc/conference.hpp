@@ -41,10 +41,10 @@ class Conference {
   [[nodiscard]] int agree(int own_error) const;
 
  private:
+  class Trade;
+
   [[nodiscard]] Lookout::Presence presence() const;
   [[nodiscard]] bool has_lost_one() const;
-  /// Sends this member's part to each of the others, and receives theirs beside it.
-  int start_trade(std::byte* parts, std::size_t length, std::vector<MPI_Request>& requests) const;
   /// Returns false if a member is lost first.
   [[nodiscard]] bool await(MPI_Request request) const;
 

@@ -18,6 +18,11 @@ struct Member {
   int unit = 1;            ///< Of displacements.
   std::optional<Key> key;  ///< If its part is exposed to reads and writes.
   bool lost = false;
+
+  [[nodiscard]] bool contains(Piece piece) const {
+    const auto at = static_cast<std::size_t>(piece.at);
+    return at <= size && piece.length <= size - at;
+  }
 };
 
 class Roster {

@@ -6,6 +6,7 @@
 #include <bit>
 #include <thread>
 
+#include "base/invariant.hpp"
 #include "mpi/osc/lookout.hpp"
 #include "mpi/osc/window.hpp"
 
@@ -173,7 +174,9 @@ void Service::take(Peer from, std::span<const char> parcel) {
   activity_.store(activity_ + 1, std::memory_order_relaxed);
   while (!parcel.empty()) {
     Record record;
+    ORRERY_INVARIANT(parcel.size() >= sizeof(record));
     std::memcpy(&record, parcel.data(), sizeof(record));
+    ORRERY_INVARIANT(record.body_length() <= parcel.size() - sizeof(record));
     const Body body = parcel.subspan(sizeof(record), record.body_length());
     parcel = parcel.subspan(sizeof(record) + body.size());
     if (const auto found = windows_.find(record.window); found != windows_.end()) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/invariant.hpp"
+
 namespace orrery::mpi::osc {
 namespace {
 
@@ -68,7 +70,13 @@ void Target::access(const Record& record, Body body) {
     return;
   }
   std::size_t length = 0;
-  for (const Piece& piece : pieces) length += piece.length;
+  for (const Piece& piece : pieces) {
+    ORRERY_INVARIANT(dynamic_ || roster_[roster_.own_rank()].contains(piece));
+    ORRERY_INVARIANT(piece.length <= Exchange::longest_parcel - length);
+    length += piece.length;
+  }
+  ORRERY_INVARIANT(record.effect == Effect::swap ? record.payload_length == 2 * length
+                                                 : record.payload_length <= length);
   // An answer leaves only after this call has returned.
   char* result = record.fetches ? answer(record.sender, length) : nullptr;
   if (record.answered && !record.fetches) answer(record.sender);
@@ -128,6 +136,11 @@ char* Target::answer(int origin, std::size_t length) {
                                .effect = untold ? untold.mapped() : Effect::none,
                                .detail = untold ? MPI_ERR_RMA_RANGE : MPI_SUCCESS,
                                .payload_length = static_cast<std::uint32_t>(length)});
+}
+
+void Target::refuse(int origin, int error) {
+  untold_misses_.erase(origin);
+  roster_.tell(origin, {.kind = Kind::answer, .detail = error});
 }
 
 void Target::lock(int origin, Mode mode, int attempt) {

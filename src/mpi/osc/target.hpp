@@ -26,6 +26,7 @@ class Target {
   void unlock(int origin);
   /// Returns the room for the payload.
   char* answer(int origin, std::size_t length = 0);
+  void refuse(int origin, int error);
 
   void lose(int origin);
   [[nodiscard]] bool has_waiters() const { return lock_.has_waiters(); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/invariant.hpp"
 #include "mpi/told_loss.hpp"
 
 namespace orrery::mpi::osc {
@@ -194,6 +195,7 @@ void Window::close(bool tell_members) {
 
 void Window::take(Peer from, const Record& record, Body body) {
   const int sender = record.kind == Kind::departure ? roster_.rank_of(from) : record.sender;
+  ORRERY_INVARIANT(sender < roster_.size());
   if (sender < 0 || roster_[sender].lost) return;
   switch (record.kind) {
     case Kind::access: return target_.access(record, body);
@@ -203,6 +205,7 @@ void Window::take(Peer from, const Record& record, Body body) {
     case Kind::unlock: return target_.unlock(sender);
     case Kind::post: posts_.insert(sender); return;
     case Kind::complete:
+      if (latecomers_.extract(sender)) return target_.refuse(sender, error_of_loss);
       completes_.emplace(sender, record.detail);
       target_.answer(sender);
       return;

@@ -91,7 +91,7 @@ class Window {
   int outcome(int error);
 
   int pass_barrier(Lock& held);
-  [[nodiscard]] bool is_exposure_over() const;
+  bool is_exposure_over();
   int end_exposure();
 
   void ask_for_lock(int rank, Mode mode, std::uint16_t attempt = 0);
@@ -119,6 +119,11 @@ class Window {
   std::multimap<int, int> completes_;        ///< Likewise, with the errors of their stores.
   std::map<int, HeldLock> locks_;            ///< Also those that are being waited for.
   bool locks_all_ = false;
+
+  /// It is set once the epoch of MPI_Win_post can no longer succeed.
+  std::optional<std::chrono::steady_clock::time_point> exposure_ends_at_;
+  /// The live origins without which such an epoch has ended. Each one's part in it fails.
+  std::multiset<int> latecomers_;
 
   std::string first_loss_;
   bool has_explained_ = false;
