@@ -19,6 +19,8 @@ constexpr std::size_t writing_lanes = 2;
 constexpr std::size_t spawning_lanes = 4;
 /// How often one that waits looks at the holder.
 constexpr Duration watch_interval = 100ms;
+/// Taking a turn at writing tears a line, which a harmless pause must not do.
+constexpr Duration longest_stop = 3s;
 
 /// Each has the id of the process whose turn it is, or 0.
 using Lanes = std::array<std::atomic<std::uint32_t>, writing_lanes + spawning_lanes>;
@@ -43,10 +45,21 @@ void enrol(pid_t self) {
   enrolled = self;
 }
 
-bool has_lost_turn(pid_t holder) {
+bool has_died(pid_t holder) {
   if (holder == ::getpid()) return false;
   struct flock lock = place_of(holder);
-  return ::fcntl(roll().get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK || is_stopped(holder);
+  return ::fcntl(roll().get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK;
+}
+
+/// Waits while it is that process's turn. True if the turn must be taken from it.
+bool outwait(std::atomic<std::uint32_t>& turn, std::uint32_t holder) {
+  for (Instant last_ran = Clock::now(); Clock::now() - last_ran < longest_stop;) {
+    ipc::sleep_on(turn, holder, watch_interval);
+    if (turn != holder) return false;
+    if (has_died(static_cast<pid_t>(holder))) break;
+    if (!is_stopped(static_cast<pid_t>(holder))) last_ran = Clock::now();
+  }
+  return true;
 }
 
 }  // namespace
@@ -75,8 +88,7 @@ ProcessLock::ProcessLock(std::size_t lane) : lane_(lane) {
   std::atomic<std::uint32_t>& turn = (*lanes)[lane_];
   std::uint32_t holder = 0;
   while (!turn.compare_exchange_strong(holder, static_cast<std::uint32_t>(self))) {
-    ipc::sleep_on(turn, holder, watch_interval);
-    if (turn != holder || !has_lost_turn(static_cast<pid_t>(holder))) holder = 0;
+    if (!outwait(turn, holder)) holder = 0;
   }
 }
 

@@ -6,6 +6,6 @@
 
 **Cause.** src/launch/printer.cpp: `print` holds `ProcessLock::at_writing`, which all machines of a launcher share. A turn ends with its holder's death, but not with its stop, and the coordinator continues a stopped machine only once the team has ended.
 
-**Fix.** A turn is now a word in shared memory with its holder's id. Those that wait look at the holder every 0.1 s, and take the turn if it is stopped or dead. The turns at spawning had the same flaw, and share the fix. A wait for a file lock has no timeout, and a robust mutex can't be taken from a live holder. The line that the frozen machine was writing is ended, and its rest comes when that machine wakes.
+**Fix.** A turn is now a word in shared memory with its holder's id. Those that wait look at the holder every 0.1 s, and take the turn if it is dead, or has been stopped for 3 s. The turns at spawning had the same flaw, and share the fix. A wait for a file lock has no timeout, and a robust mutex can't be taken from a live holder. The line that the frozen machine was writing is ended, and its rest comes when that machine wakes.
 
 **Test.** The case of this name, which fails without the fix.
