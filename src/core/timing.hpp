@@ -85,6 +85,8 @@ inline constexpr Duration patience_with_address = error_deadline - 1s;
 inline constexpr Duration leave_time_limit = error_deadline - 2 * time_to_report;
 /// Whoever drops a request waits this long for its slices, which then go with their connection.
 inline constexpr Duration patience_after_drop = harmless_silence + renewal_interval;
+/// The same for a collective that has failed, whose error may have had to wait for a lease already.
+inline constexpr Duration patience_of_failed_collective = 750ms;
 static_assert(patience_with_address > lease_duration && leave_time_limit > lease_duration,
               "no call gives up a machine that the lease would still wait for");
 static_assert(patience_after_drop < lease_duration);

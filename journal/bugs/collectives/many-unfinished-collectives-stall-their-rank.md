@@ -12,6 +12,8 @@
 
 Between two machines on a busy host, 200,000 queued barriers took 0.4 s to start and 7 s to run. A run of 2,000,000 had started them all, but was cut off after 60 s, before that rate would have ended it. Lists of two reads, which finished as more were posted, took 0.6 s for 200,000 and 5.0 s for 2,000,000.
 
+Near the limit on requests it is still linear: starting 200,000 took 0.66 s, and 2,000,000 took 6.2 s. Those had all finished after 12.3 s, in one run on four cores.
+
 **Cost.** With thousands of waiting tasks, each gets its tick later than after 50 ms.
 
 **Test.** The case of this name. Its 800,000 collectives take 3 to 4 s.

@@ -35,7 +35,8 @@ bool Rendezvous::execute(Endpoint& endpoint, const wire::FetchCommand& command) 
                  .target = command.buffer.part(0, std::min(command.length, command.buffer.length)),
                  .report = report,
                  .sequence = sequence,
-                 .is_left_to_ranks = pair_broker_.begin_transfer(endpoint, command)});
+                 .is_left_to_ranks = pair_broker_.begin_transfer(endpoint, command),
+                 .is_of_collective = command.context.value >= wire::private_contexts});
   return true;
 }
 

@@ -383,9 +383,9 @@ class Sender {
     PoolIndex index;
     wire::PeerId peer;
     wire::SequenceNumber sequence;
-    Instant at;
+    Instant due;
   };
-  std::deque<Drop> drops_;
+  std::deque<Drop> drops_;  ///< The first is due first.
 };
 
 }  // namespace orrery::core

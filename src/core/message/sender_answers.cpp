@@ -162,18 +162,22 @@ void Sender::abandon(PoolIndex index) {
   const auto* envelope = std::get_if<wire::EnvelopeFrame>(&operation.frame);
   if (envelope == nullptr || operation.doom != Cause::none) return;
   const wire::PeerId peer = operation.report.peer;
-  if ((operation.lent || operation.loans > 0) && peer.machine != directory_.self().id)
-    drops_.push_back({index, peer, operation.sequence, environment_.now});
+  const bool is_step = envelope->context.value >= wire::private_contexts;
+  if ((operation.lent || operation.loans > 0) && peer.machine != directory_.self().id) {
+    const Instant due = environment_.now + (is_step ? timing::patience_of_failed_collective
+                                                    : timing::patience_after_drop);
+    drops_.insert(std::ranges::upper_bound(drops_, due, {}, &Drop::due),
+                  {index, peer, operation.sequence, due});
+  }
   if (operation.stage > Stage::undecided) return abort_one(index, Cause::cancelled);
   set_abandoned(operation, true);
   operation.doom = Cause::cancelled;
   // A failed collective needs no outcome of its sends, and its error must not wait for their links.
-  if (operation.stage != Stage::sent || envelope->context.value >= wire::private_contexts)
-    end_request(operation, operation.doom);
+  if (operation.stage != Stage::sent || is_step) end_request(operation, operation.doom);
 }
 
 void Sender::end_overdue_drops() {
-  while (!drops_.empty() && environment_.now - drops_.front().at >= timing::patience_after_drop) {
+  while (!drops_.empty() && drops_.front().due <= environment_.now) {
     const Drop drop = drops_.front();
     drops_.pop_front();
     const auto waits_for_peer = [&] {

@@ -194,8 +194,11 @@ void Puller::tick(Duration elapsed) {
 bool Puller::keeps_a_drop_waiting(const Route& route) const {
   return route.may_have_drop &&
          std::ranges::any_of(route.slices | std::views::values, [&](const Slice& slice) {
-           const std::optional<Instant> dropped_at = transfers_[slice.transfer].dropped_at;
-           return dropped_at && environment_.now - *dropped_at >= timing::patience_after_drop;
+           const Transfer& transfer = transfers_[slice.transfer];
+           const Duration patience = transfer.pull.is_of_collective
+                                         ? timing::patience_of_failed_collective
+                                         : timing::patience_after_drop;
+           return transfer.dropped_at && environment_.now - *transfer.dropped_at >= patience;
          });
 }
 

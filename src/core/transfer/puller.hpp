@@ -37,6 +37,7 @@ struct Pull {
   std::uint64_t source_offset = 0;
   /// The two ranks copy it through their pair ring, and nothing is fetched before `take_over`.
   bool is_left_to_ranks = false;
+  bool is_of_collective = false;
 };
 
 class Puller final : CopyClient {
