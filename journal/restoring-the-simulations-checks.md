@@ -52,3 +52,8 @@ A stuck store and a stuck copy of the library's still explain all that they over
 
 Without the excuse for a stopped clock that no neighbour has witnessed, 472 of 10,000 plain seeds fail. The contract has no such excuse, so this is [a limit of Orrery's](../docs/limits.md) and no mistake of the strict rule.
 It stays, since nothing on a machine can tell it of such a pause.
+
+## The search afterwards
+
+39,000 seeds of the five modes above showed only the open bugs of holdups. Of 12,800 more with `--holdups`, `--piles --holdups`, `--pairs --direct --piles` and `--stops`, two failed otherwise, as they do under the old checks.
+One was [a message that reached the wrong endpoint](bugs/membership/a-send-to-an-unmet-start-reached-the-next.md), which is fixed. In the other, 404361 of `--holdups`, a leave fails 23 ms after the end of the holdup that has made it late. That has not been traced.

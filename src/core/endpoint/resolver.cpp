@@ -56,15 +56,21 @@ bool Resolver::hold(wire::PeerId peer, wire::RequestId request, const Held& oper
 }
 
 std::vector<Resolver::Held> Resolver::settle() {
-  std::vector<Held> released;
-  for (auto entry = foretold_.begin(); entry != foretold_.end();) {
-    auto& [name, foretold] = *entry;
-    const bool unmet = foretold.address.agent.succeeds(foretold.machine->agent_id);
-    if (!unmet || (foretold.since && environment_.now - *foretold.since >= patience)) {
+  const auto is_unmet = [](const Foretold& foretold) {
+    return foretold.address.agent.succeeds(foretold.machine->agent_id);
+  };
+  std::vector<wire::PeerId> ended;
+  for (auto& [name, foretold] : foretold_) {
+    if (!is_unmet(foretold) || (foretold.since && environment_.now - *foretold.since >= patience)) {
       end_wait(name, foretold);
-      release(name, foretold, released);
+      ended.push_back(name);
     }
-    entry = unmet ? std::next(entry) : foretold_.erase(entry);
+  }
+  // The end of a wait may give a slot to another name, so no name is looked up before the last.
+  std::vector<Held> released;
+  for (const wire::PeerId name : ended) {
+    release(name, foretold_.at(name), released);
+    if (!is_unmet(foretold_.at(name))) foretold_.erase(name);
   }
   return released;
 }
