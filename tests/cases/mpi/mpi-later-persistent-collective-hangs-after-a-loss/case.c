@@ -10,6 +10,10 @@
 #include <string.h>
 #include <unistd.h>
 
+#if OMPI_MAJOR_VERSION >= 5
+#define MPIX_Allreduce_init MPI_Allreduce_init
+#endif
+
 static void give_up(int signal) {
   puts("stuck");
   _exit(1);
