@@ -33,8 +33,8 @@ FILES ?= $(CURDIR)/(src|bench|examples)/
 PLAN ?= all
 # Those that `make test` also runs under AddressSanitizer.
 SANITIZED_CASES ?= ^(collectives|matching|memory|leaving)/.*(crash|free|drop|cancel|buffer|leave-|list|segment|claim|probe)
-# These cases show bugs that only Open MPI 5 has.
-MPI_5_CASES ?= stride-of-minus-one|reductions-misread|first-window-hangs|atomic-mode-tears-reads|bsend-silently
+# Those that `make test` also runs on Open MPI 5.
+MPI_5_CASES ?= ^mpi-files/|^mpi/.*(stride|reduc|first-window-hangs|bsend|external32|wait|testall|sendrecv|count-of-0|cart|split|idup|persistent|refused|traps)
 WITH_MPI_5 = tools/with-open-mpi-5.sh
 OR_SKIPPED = || [ $$? = 77 ]
 
@@ -52,7 +52,7 @@ test: export CCACHE_SLOPPINESS = pch_defines,time_macros
 MAKEFLAGS += --no-print-directory
 
 .PHONY: all product demo install deb gate test build-cases cases fuzz compare programs faults promises
-.PHONY: sanitized-cases open-mpi-5 open-mpi-5-build
+.PHONY: sanitized-cases open-mpi-5 open-mpi-5-build open-mpi-5-tests open-mpi-5-cases
 .PHONY: format check-format check-layers check-lists check-faults lint packages clean
 
 all: build-release
@@ -79,9 +79,10 @@ gate: packages
 test: packages
 	@$(SIDE_BY_SIDE) check-format check-layers check-lists lint $(PRESETS:%=pure-tests-%) \
 	  $(if $(filter release,$(PRESETS)),build-cases open-mpi-5-build) JOBS=$(HALF_THE_JOBS) HALF_THE_JOBS=$(HALF_THE_JOBS) || $(LAST_WORDS)
-	@$(SIDE_BY_SIDE) $(PRESETS:%=process-tests-%) $(if $(filter release,$(PRESETS)),open-mpi-5) || $(LAST_WORDS)
+	@$(SIDE_BY_SIDE) $(PRESETS:%=process-tests-%) $(if $(filter release,$(PRESETS)),open-mpi-5-tests) || $(LAST_WORDS)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) check-faults)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) cases)
+	@$(if $(filter release,$(PRESETS)),$(MAKE) open-mpi-5-cases)
 	@$(if $(filter address,$(PRESETS)),$(MAKE) sanitized-cases)
 
 build-cases: build-release
@@ -100,8 +101,13 @@ open-mpi-5-build: packages
 	@$(WITH_MPI_5) sh -c 'cmake --preset release --log-level=WARNING > /dev/null && \
 	  ninja -C build/release -j$(JOBS) orrery-mpi mpi_test launch_test' $(OR_SKIPPED)
 
-open-mpi-5: open-mpi-5-build
+open-mpi-5: open-mpi-5-tests
+	@$(MAKE) open-mpi-5-cases
+
+open-mpi-5-tests: open-mpi-5-build
 	$(WITH_MPI_5) ctest --output-on-failure --no-tests=error --test-dir build/release --label-regex '^(mpi|launch)$$' --tests-regex 'Mpi|Pmi|Window' --parallel $(TEST_JOBS) $(OR_SKIPPED)
+
+open-mpi-5-cases: open-mpi-5-build
 	$(WITH_MPI_5) tests/cases/run-all --fixed --only '$(MPI_5_CASES)' $(OR_SKIPPED)
 
 fuzz: configure-fuzz

@@ -15,7 +15,7 @@ Each test has the sound run, and a planted violation.
 | 584, 2065, 2551, 4944 of `--pairs --direct --holdups`, 3265 of `--piles --holdups` | A rank got the time of its copies after a stop but not after a holdup, and only one pause could put that off. | One rule serves both, through any pauses. These seeds show the open bugs of holdups, and no other. | `BacklogChecks` |
 | 4268 of `--piles --holdups` | A wildcard from before the acknowledgement of a predecessor's loss was taken for news of the successor's end. | It is judged by when it was posted. | `RepeatedLossChecks` |
 | [Two of `--leavers`](a-claim-that-waited-for-its-own-acknowledgement.md) | A match was timed from before it was allowed. | It is timed from the acknowledgement. | `SuccessorChecks` |
-| 1092102 of teams, on an older protocol | A team had a limit on time where the contract promises it no working job. | It has only the run's 600 s if a path keeps failing for good, and it can do without neither end. No seed of 40,000 needed that. | `TeamSimulation.Catches.DawdleBesideAFailingPath` |
+| 1092102 of teams, on an older protocol | A team had a limit on time where the contract promises it no working job. | The limit stays. An excuse was built, but no seed of 40,000 needed it, and the review of the change, by a model, refused it. | `TeamSimulation.Catches.DawdleBesideAFailingPath` |
 
 ## Stores after news of their origin's end
 

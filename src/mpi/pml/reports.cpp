@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/invariant.hpp"
+#include "base/lasting.hpp"
 #include "mpi/coll/request.hpp"
 #include "mpi/coll/supervisor.hpp"
 #include "mpi/interposition.hpp"
@@ -31,7 +32,7 @@ thread_local MPI_Comm comm_of_request = nullptr;
 /// Whether the next one is for a collective that has failed, but has taken all its steps.
 thread_local bool for_finished_collective = false;
 
-thread_local std::vector<int> given_outcomes;
+thread_local Lasting<std::vector<int>> given_outcomes;
 
 bool is_named(const char* call, const char* word) {
   return call != nullptr && ::strcasestr(call, word) != nullptr;
@@ -114,11 +115,11 @@ void note_report_of(MPI_Request request) {
 }
 
 void note_given_outcomes(std::vector<int> indices) {
-  given_outcomes = std::move(indices);
+  *given_outcomes = std::move(indices);
 }
 
 int report_failed_requests(int count, MPI_Request* requests, const char* call) {
-  std::vector<int> indices = std::exchange(given_outcomes, {});
+  std::vector<int> indices = std::exchange(*given_outcomes, {});
   if (count == 1) indices = {0};
   std::erase_if(indices, [&](int index) {
     ORRERY_INVARIANT(index < count);

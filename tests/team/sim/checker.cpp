@@ -152,10 +152,8 @@ void Checker::judge_the_end() {
                              ? may_stop(-1)
                              : std::ranges::all_of(ends, [&](int end) { return may_stop(end); });
   if (!finished_at_) return timeline.require(has_cause, "the team gave up without cause");
-  // The contract promises such a team no working job, so it may also limp to its finish.
-  const bool may_limp = has_cause && faults.has_lasting_flaps();
   const Duration work = world_.last_step * (2 * world_.step_time + 3s);
-  timeline.require(may_limp || *finished_at_ < faults.calm_from() + time_to_recover + work,
+  timeline.require(*finished_at_ < faults.calm_from() + time_to_recover + work,
                    "the team took too long to recover{}",
                    faults.has_lasting_flaps() ? " from a path that keeps failing" : "");
   if (*finished_at_ < faults.calm_from()) return;

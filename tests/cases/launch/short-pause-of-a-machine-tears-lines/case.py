@@ -1,4 +1,4 @@
-"""usage: case.py ORRERY PAUSES. Prints the job's status, and how many lines were not whole."""
+"""usage: case.py ORRERY PAUSES SECONDS. Prints the job's status, and how many lines were not whole."""
 
 import os
 import signal
@@ -18,6 +18,10 @@ def machines_under(process):
     return [machine for child in children for machine in machines_under(int(child))]
 
 
+def waits_for_turn(machine):
+    return not any(call.read_text().split()[1:2] == ["0x1"] for call in Path(f"/proc/{machine}/task").glob("*/syscall"))
+
+
 def read_slowly():
     while piece := os.read(job.stdout.fileno(), 16384):
         pieces.append(piece)
@@ -32,12 +36,12 @@ reader = threading.Thread(target=read_slowly)
 reader.start()
 while len(pieces) < 50 and reader.is_alive():
     time.sleep(0.01)
-machines = [os.pidfd_open(machine) for machine in machines_under(job.pid)]
+machines = [os.pidfd_open(machine) for machine in sorted(machines_under(job.pid), key=waits_for_turn)]
 try:
     for turn in range(int(sys.argv[2])):
         machine = machines[turn // 2 % len(machines)]
         signal.pidfd_send_signal(machine, signal.SIGSTOP)
-        time.sleep(0.2)
+        time.sleep(float(sys.argv[3]))
         signal.pidfd_send_signal(machine, signal.SIGCONT)
         time.sleep(0.04)
 except ProcessLookupError:

@@ -9,7 +9,7 @@
 . "$(dirname "$0")/../../lib.sh"
 pauses=16
 [ -z "${CONTROL:-}" ] || pauses=0
-read -r status torn < <(timeout -k 2 60 python3 "$here/case.py" "$orrery" $pauses)
+read -r status torn < <(timeout -k 2 60 python3 "$here/case.py" "$orrery" $pauses 0.2)
 [ "$status" = 0 ] || broken "the job gave the status '$status'"
 [ "$torn" = 0 ] || broken "$torn lines were not whole"
 held "all lines were whole"
