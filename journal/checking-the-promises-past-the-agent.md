@@ -41,5 +41,5 @@ The probe did not see what a full ring had kept back. ff03ac3e fixes that, and `
 - **Seed 5200104, *a collective blamed a member without a fault*.** Ranks 1 and 3 named nobody, 60 ms after rank 7 had got `agent_lost` in a larger group of their context. collectives.md allows just that.
   The rule had accepted it only if the larger group's error named the outsider. It now also accepts the outsider's own `agent_lost` or `self_stopped`, if a fault that excuses errors hit it. A new plant names nobody in a group that has the victim.
 - **Seed 6100048, *a collective hangs*.** Rank 5 waited 16 s for rank 4, which never entered. Rank 4 had begun to make its group 0.7 ms before rank 5's successor published its address. A staged `add` of a predecessor's address fails with `peer_died`,
-  and the workload then leaves the round without a record. So the cause is inferred. **The workload still has this race,** which showed in one run of 65. It should read the later members' addresses only once all are ready.
+  and the workload then leaves the round without a record. So the cause is inferred. The race showed in one run of 65, and [has been closed](the-independent-checks-excuses.md).
 - **Seed 6100001 missed a plant,** for the new rule on sends to a neighbour that has ended. The plant could choose a send of the victim to itself. Without those, it is found in that record too.

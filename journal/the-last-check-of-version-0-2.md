@@ -24,7 +24,7 @@ The runs saw 735,000 messages in rings, 1.9 million packets on direct connection
 | 9501001 | Three times *error without cause* | Wildcards got `peer_returned` for a leaver's successor that had not been acknowledged for 5 s. api.md requires that after 3 s, and the rule lacks it. Why the rank read the event only after 4 s is not known. |
 | 9501011 | *A successor came with no loss or leave before it* | While a rank was stopped, its agent was replaced, and its neighbour attached again and left. The rank was then told of a successor after a leave, which is true. The rule didn't know the leaver's last incarnation. api.md would owe a `lost` only if the successor came before the rank had acknowledged its own loss, and its birth is recorded 74 ms after that. |
 
-The last two are taken for mistakes of the rules, which have not been corrected.
+The last two are taken for mistakes of the rules, which [have been corrected](the-independent-checks-excuses.md).
 
 ## `make faults`
 

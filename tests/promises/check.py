@@ -7,6 +7,7 @@ import json
 import sys
 
 sys.dont_write_bytecode = True
+import borders
 import endpoint_plants
 import rank_plants
 import team_rules
@@ -111,6 +112,7 @@ def report(folder, only=None):
         host_stalls=len(stalls),
     )
     summary["planted"], summary["planted_missed"] = selftest(run, ops, stalls, check)
+    summary["planted_missed"] += borders.misjudged()
     print(json.dumps(summary))
     return int(bool(check.violations or summary["planted_missed"]))
 

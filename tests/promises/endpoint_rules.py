@@ -70,23 +70,26 @@ class EndpointRules(Timeline):
             for f in self.unsettled(born.rank, born.rank, reborn, reborn)
         ):
             return True
+        if self.outlived_agent(born, time):
+            return True
         return not self.run["separate_jobs"] and any(
             machine == self.machine(born.rank) and start > born.aux and launched < time
             for machine, start, launched in self.run["starts"]
         )
 
-    def outlived_agent(self, incarnation, time):
-        """Whether an endpoint of the same start of that machine has shown since that their agent is gone."""
-        born = self.born.get(incarnation)
-        if not born:
-            return False
+    def outlived_agent(self, born, time):
+        """Whether an endpoint of the same start of that machine has shown since that their agent is gone.
+        The fault must follow the birth, or this may be the first endpoint of the new agent."""
         near = [
             op
             for op in self.of[BORN]
             if (self.machine(op.rank), op.aux) == (self.machine(born.rank), born.aux)
         ]
+        machine = {rank for rank in self.ranks if self.machine(rank) == self.machine(born.rank)}
         return any(
-            old.life == new.life and born.post < self.last[old.mine] and new.post < time
+            old.life == new.life and born.post < self.last[old.mine] and f["begin"] < new.post < time
+            for f in self.faults
+            if f["hard"] and machine <= set(f["ranks"]) and born.post < f["applied"]
             for old, new in zip(near, near[1:])
         )
 
@@ -146,8 +149,8 @@ class EndpointRules(Timeline):
                 self.flag("failure", "successful send never delivered after a leave", s, left)
 
     def excused_loss(self, s, by):
-        """An endpoint that was stopped may lose messages to itself."""
-        return s.peer == self.seat[s.life] and self.acked(s.life, [s.peer], s.post, by + 8 * S)
+        """No successful send may be lost, since this workload gives nobody up."""
+        return False
 
     def order(self):
         latest, holes, unseen = {}, table(), table()
@@ -349,8 +352,7 @@ class EndpointRules(Timeline):
             if settled and op.done - op.post > 1500 * MS:
                 self.flag("limits", "a group waited to grow", op)
             if refused:
-                note = " [its agent had been replaced]" * self.outlived_agent(op.theirs, op.done)
-                self.flag("limits", "a group did not grow by a live address" + note, op)
+                self.flag("limits", "a group did not grow by a live address", op)
             if op.flags & CORRUPT:
                 self.flag("limits", "a group did not grow by its new member", op)
 

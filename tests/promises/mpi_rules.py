@@ -44,10 +44,11 @@ class MpiRules(EndpointRules):
 
     def find_taker(self, hole: Op, r: Op, tried: set[Op]) -> bool:
         """A receive that fails after its match has taken that message, and MPI doesn't say which it was.
-        So each message that `r` has passed needs a lost sender, and an earlier failed receive of its own, which fits it."""
+        So each message that `r` has passed needs a lost sender, and an earlier failed receive of its own, which fits it.
+        That failure tells of the loss, after which nothing of the sender is delivered, so `r` must have been posted before it."""
         for x in self.failed_receives:
             fits = (x.life, x.context) == (r.life, hole.context) and x.peer in (-1, hole.rank) and takes(x, hole.tag)
-            if fits and x.place < r.place and x.done > hole.post and self.excused_loss(hole, x.done) and x not in tried:
+            if fits and x.place < r.place and x.done > max(hole.post, r.post) and self.excused_loss(hole, x.done) and x not in tried:
                 tried.add(x)
                 if x not in self.taken_by or self.find_taker(*self.taken_by[x], tried):
                     self.taken_by[x] = hole, r

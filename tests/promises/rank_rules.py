@@ -5,7 +5,7 @@ from record import ACK, ADD, BORN, BUDGET, BUFFERED, CANCELLED, CAUSE, CLAIMED, 
 from record import DROPPED, EAGER, ENDED, EVENT, EXITED, FLUSH, KIND, LEFT, LOSSES, LOST, MS
 from record import NETWORKS, NEVER, OLD_KEY, PROBE, PROBED, READ, RECEIVE, RESTARTED, RESUMED, S
 from record import SEND, SENTINEL, STALE, SYNC, TOUCHED, Timeline, UNSEEN, WAITS, WINDOW, WITHDRAW
-from record import ATTEMPT, BAD_BUFFER, REMADE, SUCCESSOR, TWIN, CALL, STRAYED, STRIDED, is_leave, table
+from record import ATTEMPT, BAD_BUFFER, FAILED_LEAVES, REMADE, SUCCESSOR, TWIN, CALL, STRAYED, STRIDED, is_leave, table
 from path_rules import judge_dead_neighbours, judge_paths
 from request_rules import RequestRules
 
@@ -206,14 +206,9 @@ class RankRules(RequestRules, Timeline):
         )
 
     def forfeited(self, s, life, by=NEVER):
-        """The receiver gave the sender up, or it is a process that may lose messages to itself."""
-        return (
-            any(
-                by > g.post > s.post and g.theirs in (0, s.mine)
-                for g in self.given_up[life, s.rank]
-            )
-            or s.rank == s.peer
-            and any(by + 8 * S > e.post > s.post for e in self.told[life, s.rank])
+        """The receiver gave the sender up, which may be itself."""
+        return any(
+            by > g.post > s.post and g.theirs in (0, s.mine) for g in self.given_up[life, s.rank]
         )
 
     def kept(self):
@@ -419,6 +414,33 @@ class RankRules(RequestRules, Timeline):
                 (op.length + 1, op.length + 1) if op.ok else (least, most + 1)
             )
 
+    def ignored_a_successor(self, op):
+        """Whether a message of a failed leaver's successor can have waited for that wildcard, with its event unacknowledged for 3 s.
+        The record doesn't say when the event was ready, so those run from the leaver's last sign of life."""
+        left = max(
+            (x for x in self.of[LEFT] if x.rank == op.source and x.post + 3 * S < op.done),
+            key=lambda x: x.post,
+            default=None,
+        )
+        if not left or left.tag not in FAILED_LEAVES:
+            return False
+        ended = max(left.post, left.pending, left.done)
+        acks = [
+            a.done or NEVER
+            for a in self.of[ACK]
+            if (a.life, a.peer, a.tag) == (op.life, op.source, RESTARTED)
+            and a.theirs not in (left.mine, left.aux)
+            and self.born.get(a.theirs, a).post > ended
+        ]
+        until = min([op.done] + acks)
+        return any(
+            (s.rank, s.peer, s.context) == (op.source, op.rank, op.context)
+            and s.life > left.life
+            and op.tag in (-1, s.tag)
+            and max(ended + 3 * S, s.post, op.post) < until
+            for s in self.of[SEND]
+        )
+
     def failure(self):
         for op in self.ops:
             if not op.cause or op.flags & DROPPED or self.over(op):
@@ -448,6 +470,9 @@ class RankRules(RequestRules, Timeline):
                 continue
             if cause not in ("bad_key", "message_withdrawn") and op.cause not in LOSSES:
                 self.flag("failure", f"strange error ({cause})", op)
+                continue
+            if cause == "peer_returned" and op.peer < 0 and self.ignored_a_successor(op):
+                self.judged["wildcards that failed for a leaver's unacknowledged successor"] += 1
                 continue
             faults = self.unsettled(
                 op.rank, peer, op.post if op.flags & CLAIMED else op.done, op.done
@@ -650,14 +675,39 @@ class RankRules(RequestRules, Timeline):
         if earlier and earlier.tag == LOST:
             self.judged["successors after a loss"] += 1
             self.judged["successors of a leaver that was taken for lost"] += last.theirs in self.leaves
-        elif CAUSE[e.cause] == "peer_left" and last.theirs in self.leaves:
+        elif CAUSE[e.cause] == "peer_left" and self.follows_a_leave(e, last):
             self.judged["successors after a leave"] += 1
         elif not later or later.tag != LOST or self.acked(e.life, e.peer, e.post, later.post):
             self.flag("failure", "a successor came with no loss or leave before it", e, last)
 
+    def follows_a_leave(self, e, last):
+        """Whether that successor needs no `lost` before it. To the survivor of an agent, a neighbour that had left when it attached
+        stays a leaver, under whichever incarnation, unless the successor comes before the survivor has acknowledged its own loss."""
+        own = [
+            x
+            for x in self.told[e.life, e.rank]
+            if x.tag == LOST and CAUSE[x.cause] == "agent_lost" and x.place < e.place
+        ]
+        if not own or self.machine(e.rank) != self.machine(e.peer):
+            return last.theirs in self.leaves
+        if not self.acked(e.life, e.rank, own[-1].post, min(e.post, self.born.get(e.theirs, e).post)):
+            return False
+        return last.theirs in self.leaves or any(
+            x.rank == e.peer and self.born[last.theirs].post < x.post < own[-1].post
+            for x in self.of[LEFT]
+        )
+
+    def may_be_blamed(self, rank, op):
+        """Whether a fault that excuses errors hit that rank, or a link of its machine, in the life of that collective's group."""
+        return any(
+            f["hard"] and (rank in f["ranks"] or any(self.machine(rank) in link for link in f["links"]))
+            for other in self.ranks
+            for f in self.unsettled(rank, other, op.length, op.done)
+        )
+
     def broken_from_outside(self, op, members):
         """A group names nobody if another of its context has failed for a rank that it lacks.
-        That failure names the rank, or is the rank's own loss of its agent or stop, for which there must be a fault."""
+        That failure names the rank, or is the rank's own loss of its agent or stop. Either needs a fault."""
         return op.source < 0 and any(
             x.id >> 16 == op.id >> 16
             and x.cause
@@ -665,6 +715,7 @@ class RankRules(RequestRules, Timeline):
             and (
                 x.source >= 0
                 and x.source not in members
+                and self.may_be_blamed(x.source, op)
                 or x.rank not in members
                 and CAUSE[x.cause] in ("agent_lost", "self_stopped")
                 and any(f["hard"] for f in self.touching(x.rank, x.rank, x.length, op.done))
@@ -860,10 +911,12 @@ class RankRules(RequestRules, Timeline):
                     if op.cause not in LOSSES and CAUSE[op.cause] != "group_broken":
                         self.flag("failure", f"strange error ({CAUSE[op.cause]})", op)
                     elif not any(f["hard"] for f in faults):
-                        if self.shares_a_failure(op):
-                            self.apart["collectives that failed with a larger group of their context"] += 1
-                        else:
+                        if not self.shares_a_failure(op):
                             self.excuse(op, faults)
+                        elif op.source >= 0 and not self.may_be_blamed(op.source, op):
+                            self.flag("failure", "a collective blamed a member without a fault", op)
+                        else:
+                            self.apart["collectives that failed with a larger group of their context"] += 1
                     elif (
                         CAUSE[op.cause] == "group_broken"
                         and not named

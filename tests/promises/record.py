@@ -44,6 +44,7 @@ SWAP, EXCHANGE, COOKIE, GROWN, ATTEMPT, SUCCESSOR, BAD_BUFFER, STARTED, SAVED, A
     STRAYED,
 ) = (1 << n for n in range(16))
 LOST, RESUMED, RESTARTED = range(3)
+FAILED_LEAVES = (4, 5, 7)  # The `tag`s of the leaves after which a process exits with a failure.
 TWIN, REMADE, REQUESTED, DIVIDED = range(1, 5)  # In the `context` of a collective.
 CALL = """barrier broadcast allgather allreduce allreduce . . . start_barrier start_broadcast start_reduce start_allreduce start_scan
           start_exclusive_scan start_reduce_scatter start_gather start_scatter start_allgather start_alltoall start_sparse_exchange
