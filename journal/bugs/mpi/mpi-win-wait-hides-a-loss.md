@@ -6,10 +6,10 @@
 
 **Cause.** The call waited for every live origin, even once the epoch could no longer succeed.
 
-**Fix.** After the loss, the live origins get half a second, so that survivors who carry on in step still end their epochs together. Then `MPI_Win_wait` or `MPI_Win_test` fails. The target remembers who was missing, and answers each one's next `MPI_Win_complete` with an error. So a late origin neither succeeds outside an exposure nor ends a later one.
+**Fix.** After the loss, the live origins get half a second, so that survivors who carry on in step still end their epochs together. Then `MPI_Win_wait` or `MPI_Win_test` fails. The target remembers who was missing, so a late origin's `MPI_Win_complete` ends no later exposure. [Its puts succeed](mpi-late-put-fails-after-another-origins-loss.md).
 
 Withdrawing the post was thought through and not built: an origin that is only slow would wait in `MPI_Win_start` for ever.
 
-**Cost.** A live origin that is later than that gets an error, where it used to succeed.
+**Cost.** A late origin's puts land after the target's call has returned. [Late gets](mpi-late-get-fails-after-another-origins-loss.md) are an open bug.
 
 **Test.** The case of this name.

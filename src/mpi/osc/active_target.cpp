@@ -64,6 +64,7 @@ int Window::start(std::vector<int> targets) {
   std::ranges::sort(targets);
   for (const int target : targets) {
     service_.await(held, [&] { return posts_.extract(target) || roster_[target].lost; });
+    has_read_[target] = false;
   }
   targets_ = std::move(targets);
   fenced_ = false;
@@ -82,9 +83,11 @@ int Window::complete() {
       service_.await(held, [&, mark = origin_.mark(target)] { return origin_.has_reached(mark); });
     const auto failure = origin_.failed_stores.extract(target);
     origin_.issue(target, {.kind = Kind::complete,
+                           .fetches = has_read_[target],
                            .answered = true,
                            .detail = failure ? failure.mapped() : MPI_SUCCESS});
     marks.push_back(origin_.mark(target));
+    marks.back().releases_target = true;
   }
   targets_.reset();
   return end_epoch(held, marks);
@@ -102,6 +105,15 @@ int Window::test(int* over) {
   if (!origins_) return MPI_ERR_RMA_SYNC;
   *over = is_exposure_over() ? 1 : 0;
   return *over != 0 ? after_synchronizing(held, end_exposure()) : MPI_SUCCESS;
+}
+
+/// A latecomer's stores have been made. What it has read may be newer than its epoch, though, since
+/// the program has had the window back.
+void Window::take_complete(const Record& record) {
+  const bool is_late = !latecomers_.extract(record.sender).empty();
+  if (is_late && record.fetches) return target_.refuse(record.sender, error_of_loss);
+  if (!is_late) completes_.emplace(record.sender, record.detail);
+  target_.answer(record.sender);
 }
 
 bool Window::is_exposure_over() {

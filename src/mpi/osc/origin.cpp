@@ -151,9 +151,10 @@ bool Origin::has_reached(Mark mark) const {
   return ledger.answers >= mark.answers && ledger.transfers_ended >= mark.transfers;
 }
 
-int Origin::take_error(int target) {
-  if (roster_[target].lost) return error_of_loss;
-  return std::exchange(ledgers_[target].error, MPI_SUCCESS);
+int Origin::take_error(Mark mark) {
+  int& error = ledgers_[mark.target].error;
+  if (!roster_[mark.target].lost) return std::exchange(error, MPI_SUCCESS);
+  return mark.releases_target && error == MPI_SUCCESS ? MPI_SUCCESS : error_of_loss;
 }
 
 void Origin::end_epoch(int target) {

@@ -23,6 +23,8 @@ struct Mark {
   int target;
   std::uint64_t answers;
   std::uint64_t transfers;
+  /// The last answer lets the target go on, and even leave. A loss after that is no error.
+  bool releases_target = false;
 };
 
 /// A put or get that is contiguous at both ends.
@@ -60,7 +62,7 @@ class Origin {
   std::vector<Mark> mark_all();
   [[nodiscard]] bool has_reached(Mark mark) const;
   /// What has gone wrong with the records to that target. A loss is reported for good.
-  int take_error(int target);
+  int take_error(Mark mark);
   /// Until this, a lost target that has missed a record fails `mark_all`'s flushes in every thread.
   void end_epoch(int target);
 

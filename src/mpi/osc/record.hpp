@@ -41,7 +41,7 @@ enum class Effect : std::uint8_t {
 struct Record {
   Kind kind = Kind::access;
   Effect effect = Effect::none;  ///< In an answer, that of an access which has failed.
-  bool fetches = false;
+  bool fetches = false;  ///< At the end of an access epoch, whether any of its accesses did.
   bool answered = false;
   std::int32_t detail = 0;
   std::uint32_t piece_count = 0;

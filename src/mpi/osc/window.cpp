@@ -19,7 +19,8 @@ Window::Window(Service& service, Roster roster, Neighbours neighbours,
       origin_(roster_, service.finished_requests()),
       target_(roster_, base, flavor == MPI_WIN_FLAVOR_DYNAMIC,
               neighbours_.find(roster_.own_rank()) != nullptr),
-      barrier_(roster_) {
+      barrier_(roster_),
+      has_read_(roster_.size()) {
   service_.add(roster_[roster_.own_rank()].window, *this);
   for (int rank = 0; rank < roster_.size(); ++rank) {
     const Cause cause = service_.exchange().loss_of(roster_[rank].peer);
@@ -84,6 +85,7 @@ bool Window::try_to_copy(const Place& target, void* buffer, bool reads) {
     return false;
   }
   Lock held = service_.lock();
+  if (targets_ && reads) has_read_[target.rank] = true;
   return try_in_place(held, target.rank, [&](char* base, const Gate& gate) {
     if (reads) {
       std::memmove(buffer, base + at, length);
@@ -104,6 +106,7 @@ int Window::access(const Access& access) {
     // Only a fence, which fails anyway, would take the error away. It would spoil later epochs.
     if (roster_[rank].lost) return outcome(error_of_loss);
   }
+  if (targets_ && access.result && access.result->length() > 0) has_read_[rank] = true;
   const Neighbour* neighbour = neighbours_.find(rank);
   if (neighbour != nullptr && transfer->can_be_in_place(neighbour->base) &&
       try_in_place(held, rank,
@@ -166,7 +169,7 @@ int Window::reach(Lock& held, std::span<const Mark> marks) {
   int first_error = MPI_SUCCESS;
   for (const Mark mark : marks) {
     service_.await(held, [&] { return origin_.has_reached(mark); });
-    const int error = origin_.take_error(mark.target);
+    const int error = origin_.take_error(mark);
     if (first_error == MPI_SUCCESS) first_error = error;
   }
   return outcome(first_error);
@@ -204,11 +207,7 @@ void Window::take(Peer from, const Record& record, Body body) {
     case Kind::verdict: locks_[sender].verdict = static_cast<Verdict>(record.detail); return;
     case Kind::unlock: return target_.unlock(sender);
     case Kind::post: posts_.insert(sender); return;
-    case Kind::complete:
-      if (latecomers_.extract(sender)) return target_.refuse(sender, error_of_loss);
-      completes_.emplace(sender, record.detail);
-      target_.answer(sender);
-      return;
+    case Kind::complete: return take_complete(record);
     case Kind::shortfall:
       shortfalls_[record.attempt] = record.detail;
       target_.answer(sender);

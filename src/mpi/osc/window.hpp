@@ -91,6 +91,7 @@ class Window {
   int outcome(int error);
 
   int pass_barrier(Lock& held);
+  void take_complete(const Record& record);
   bool is_exposure_over();
   int end_exposure();
 
@@ -122,8 +123,10 @@ class Window {
 
   /// It is set once the epoch of MPI_Win_post can no longer succeed.
   std::optional<std::chrono::steady_clock::time_point> exposure_ends_at_;
-  /// The live origins without which such an epoch has ended. Each one's part in it fails.
+  /// The live origins without which such an epoch has ended. Their parts in it end no later one.
   std::multiset<int> latecomers_;
+  /// By rank, whether this member has read there since MPI_Win_start last named it.
+  std::vector<bool> has_read_;
 
   std::string first_loss_;
   bool has_explained_ = false;

@@ -11,7 +11,7 @@ static void give_up(int signal) {
   _exit(1);
 }
 
-/// Rank 1's part in the epoch that has ended without it must fail, and the next epoch must work.
+/// Rank 1's part in the epoch that has ended without it must succeed, and not end the next epoch.
 static void go_on(int rank, MPI_Group world, MPI_Win window, const int* value, int is_late) {
   MPI_Group other;
   MPI_Group_incl(world, 1, (int[]){1 - rank}, &other);
@@ -22,7 +22,7 @@ static void go_on(int rank, MPI_Group world, MPI_Win window, const int* value, i
   }
   const int seven = 7;
   if (is_late) MPI_Win_start(other, 0, window);
-  if (is_late && MPI_Win_complete(window) == MPI_SUCCESS) puts("WRONG");
+  if (is_late && MPI_Win_complete(window) != MPI_SUCCESS) puts("WRONG");
   MPI_Win_start(other, 0, window);
   MPI_Put(&seven, 1, MPI_INT, 0, 0, 1, MPI_INT, window);
   if (MPI_Win_complete(window) != MPI_SUCCESS) puts("WRONG");
