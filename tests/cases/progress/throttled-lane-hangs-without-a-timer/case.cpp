@@ -10,18 +10,11 @@
 #include <string>
 #include <vector>
 
+#include "../../descriptors.hpp"
+
 using namespace orrery;
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
-
-bool leave_descriptors(pid_t agent, int left) {
-  rlimit limit{};
-  if (prlimit(agent, RLIMIT_NOFILE, nullptr, &limit) != 0) return false;
-  const std::string folder = "/proc/" + std::to_string(agent) + "/fd/";
-  for (limit.rlim_cur = 0; left > 0; ++limit.rlim_cur)
-    left -= !std::filesystem::is_symlink(folder + std::to_string(limit.rlim_cur));
-  return prlimit(agent, RLIMIT_NOFILE, &limit, nullptr) == 0;
-}
 
 int main(int, char** arguments) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
