@@ -5,8 +5,8 @@
 **Found by.** A model that staged the documented limits which had no test.
 
 **Cause.** Heartbeats pass and each new connection carries bytes, so no lease ends. `Puller::watch_lanes` counts those bytes as progress eight times, and then waits for `longest_lane_stall`, which is 15 s.
-Why even that limit did not end the wait was not traced. The code allows two ways: a stall grows only at ticks that find a slice on a lane, and any slice that lands ends it, however short.
+Even that limit is not reached, as any slice that lands ends the stall, however short it is. Under a debugger, 16 slices landed in 175 ticks, amid 4,123 interruptions. Their lengths were not recorded. And a stall grows only at ticks that find a slice on a lane, which 72 of them did.
 
-**Fix.** None was written. A lower limit alone would not help, since the present one is never reached.
+**Fix.** None was written. It takes a rule for how little progress counts as a cut, which must spare links that are merely slow. Or the block could go through the control stream, as it does for want of descriptors.
 
 **Test.** The case of this name, which is marked as open. It holds if nothing is reset.

@@ -2,7 +2,7 @@
 # Bug: A firewall resets every connection between two machines once it has carried 100 KB. A message of 4 MB then neither arrives nor fails within 5 s.
 # Promise: docs/contract.md 4: an operation "completes with an error within 5 seconds". Or promise 5, if the peers count as connected.
 # Cause: Each new lane brings bytes, which count as progress eight times. Puller::watch_lanes then waits for timing::longest_lane_stall, which is 15 s.
-#   Why even that does not end the wait is not known. With CONTROL=1 nothing is reset.
+#   Any slice that lands starts that anew. With CONTROL=1 nothing is reset.
 . "$(dirname "$0")/../../lib.sh"
 native ../damage-to-every-large-packet-gives-no-error/case.cpp
 hosts 2
