@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "mpi/detour.hpp"
 #include "mpi/interposition.hpp"
 #include "mpi/linkage.hpp"
 
@@ -57,7 +58,12 @@ class Rewriting {
   void add(const Export& item, void* libmpi) {
     void* original = *item.original = ::dlsym(libmpi, item.name);
     has_failed_ |= original == nullptr;
-    if (original != nullptr) exports_.push_back(item);
+    if (original == nullptr) return;
+    if (void* moved = detour(original, item.wrapper)) {
+      *item.original = moved;
+    } else {
+      exports_.push_back(item);
+    }
   }
 
   /// A function has several symbols, and each is found only once the one before has been changed.

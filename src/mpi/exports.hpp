@@ -1,9 +1,10 @@
 // Wraps functions of MPI's own interface, for calls from which Open MPI returns without asking any
 // component.
 //
-// No code is changed. The wrapper's address replaces the function's in libmpi's table of symbols,
-// and wherever the dynamic linker has already put that. A profiling library stays in front of the
-// wrapper. Only an address that the program has copied before then still leads past it.
+// The function's entry gets a jump to the wrapper, so a profiling library stays in front of that.
+// Where the entry can't be changed, the wrapper's address replaces the function's in libmpi's table
+// of symbols, and wherever the dynamic linker has already put that. An address that the program has
+// copied before then still leads past such a wrapper.
 #pragma once
 
 #include <initializer_list>

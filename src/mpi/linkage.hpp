@@ -38,20 +38,24 @@ class Linkage {
   }
 
  private:
-  /// The dynamic linker has already relocated the values that are addresses.
   [[nodiscard]] ElfW(Addr) value(ElfW(Sxword) tag) const {
     const ElfW(Dyn)* item = dynamic_;
     while (item->d_tag != DT_NULL && item->d_tag != tag) ++item;
     return item->d_tag == tag ? item->d_un.d_ptr : 0;
   }
+  /// The dynamic linker has relocated these values, unless the section is read-only.
+  [[nodiscard]] ElfW(Addr) address(ElfW(Sxword) tag) const {
+    const ElfW(Addr) found = value(tag);
+    return found < base_ ? base_ + found : found;
+  }
   [[nodiscard]] std::span<const Relocation> list(ElfW(Sxword) start, ElfW(Sxword) bytes) const {
-    return {reinterpret_cast<const Relocation*>(value(start)), value(bytes) / sizeof(Relocation)};
+    return {reinterpret_cast<const Relocation*>(address(start)), value(bytes) / sizeof(Relocation)};
   }
 
   ElfW(Addr) base_;
   const ElfW(Dyn) * dynamic_;
-  const ElfW(Sym) * symbols_ = reinterpret_cast<const ElfW(Sym) *>(value(DT_SYMTAB));
-  const char* names_ = reinterpret_cast<const char*>(value(DT_STRTAB));
+  const ElfW(Sym) * symbols_ = reinterpret_cast<const ElfW(Sym) *>(address(DT_SYMTAB));
+  const char* names_ = reinterpret_cast<const char*>(address(DT_STRTAB));
 };
 
 }  // namespace orrery::mpi

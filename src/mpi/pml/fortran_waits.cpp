@@ -3,9 +3,12 @@
 #include <dlfcn.h>
 
 #include <array>
+#include <string>
 #include <utility>
 
 #include "mpi/exports.hpp"
+#include "mpi/interposition.hpp"
+#include "mpi/linkage.hpp"
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::pml {
@@ -52,13 +55,20 @@ Export wrapper(const char* symbol) {
   return {symbol, reinterpret_cast<void*>(Wrapped::call), &Wrapped::original};
 }
 
+constexpr const char* bindings = "libmpi_mpifh.so.40";
+
+/// A program that loads its Fortran code later then gets the bindings that have been wrapped.
+bool keep_bindings_loaded() {
+  if (::dlopen(bindings, RTLD_LAZY | RTLD_NOLOAD) != nullptr) return true;
+  const std::string libmpi = library_around(within_libmpi())->l_name;
+  const std::string path = libmpi.substr(0, libmpi.rfind('/') + 1) + bindings;
+  return ::dlopen(path.c_str(), RTLD_LAZY) != nullptr;
+}
+
 }  // namespace
 
 bool mend_fortran_waits() {
-  constexpr const char* bindings = "libmpi_mpifh.so.40";
-  void* library = ::dlopen(bindings, RTLD_LAZY | RTLD_NOLOAD);
-  if (library == nullptr) return true;
-  ::dlclose(library);
+  if (!keep_bindings_loaded()) return true;
   return wrap_exports(
       {
           wrapper<Name::wait, 3>("ompi_wait_f"),

@@ -12,7 +12,7 @@ struct FortranWait {
   bool has_pending = false;  ///< MPI_Testall has said that all are over, though some are not.
 };
 
-/// Returns whether that worked, or the program has no Fortran.
+/// Returns whether that worked, or Open MPI has no bindings for Fortran.
 bool mend_fortran_waits();
 
 }  // namespace orrery::mpi::pml
