@@ -47,11 +47,11 @@ bool child_survives() {
 
 }  // namespace
 
-bool survives_splicing(pid_t survivor) {
+bool survives_splicing(std::optional<pid_t> survivor) {
   const std::string own = filters_in("/proc/thread-self/status");
   if (own.starts_with("Seccomp:\t0")) return true;
-  return (survivor > 0 && own == filters_in(fmt::format("/proc/{}/status", survivor))) ||
-         child_survives();
+  if (survivor) return own == filters_in(fmt::format("/proc/{}/status", *survivor));
+  return child_survives();
 }
 
 }  // namespace orrery::ipc

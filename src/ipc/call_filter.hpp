@@ -3,10 +3,13 @@
 
 #include <sys/types.h>
 
+#include <optional>
+
 namespace orrery::ipc {
 
 /// Whether this process would survive `splice` and `vmsplice`. Under a filter, a child tries them.
-/// That is spared if `survivor`, which is known to, has as many filters, and so as a rule the same.
-bool survives_splicing(pid_t survivor = 0);
+/// A rank's filter may kill for a fork too. So it names a `survivor` instead, and counts as one
+/// only if it has as many filters, and so as a rule the same.
+bool survives_splicing(std::optional<pid_t> survivor = {});
 
 }  // namespace orrery::ipc

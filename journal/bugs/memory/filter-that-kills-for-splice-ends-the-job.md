@@ -6,8 +6,8 @@
 
 **Cause.** The agent found out whether it may splice by trying, and the rank did not ask.
 
-**Fix.** Under a filter, a child process tries both calls first, and there are no couriers unless it survives. A rank is spared that if it has as many filters as its agent, as in a container. A filter that is put on all threads after the join, or a different one of the same count, is not noticed.
+**Fix.** Under a filter, a child process tries both calls first, and there are no couriers unless it survives. A rank has couriers only if it has as many filters as its agent, as in a container. A filter that is put on all threads after the join, or a different one of the same count, is not noticed.
 
-**Cost.** One fork for an agent under a filter, and one at each join for a rank with a filter of its own.
+**Cost.** One fork for an agent under a filter.
 
 **Test.** The case of this name.

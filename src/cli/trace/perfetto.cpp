@@ -91,7 +91,9 @@ class TimelineWriter {
          << fmt::format(fields, std::forward<Arguments>(arguments)...) << '}';
   }
 
+  /// Ranks date some events back, so a later milestone may have the earlier time.
   static std::string microseconds(std::int64_t nanoseconds) {
+    nanoseconds = std::max<std::int64_t>(nanoseconds, 0);
     return fmt::format("{}.{:03}", nanoseconds / 1000, nanoseconds % 1000);
   }
 
@@ -169,7 +171,8 @@ class TimelineWriter {
     // A phase that began at the very end would be shown beside its transfer, not beneath it.
     const std::int64_t last_open =
         transfer.abandoned.value_or(transfer.cut_short.value_or(recording_.end));
-    const std::int64_t end = transfer.completed.value_or(last_open + 1);
+    const std::int64_t end =
+        std::max(transfer.posted.time, transfer.completed.value_or(last_open + 1));
     const std::string row = place(*process_of_.at(transfer.owner), transfer.posted.time, end);
     const bool sends = transfer.partner && activity == Activity::send;
     event(R"({},{},"cat":"transfer","name":"{} {} {}","args":{{{}}}{})", row,
