@@ -1,6 +1,7 @@
 #include "agent/reporter.hpp"
 
 #include "base/prefetch.hpp"
+#include "wire/previews.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -59,10 +60,22 @@ void Reporter::write_backlog() {
     fresh_end_ = writer_.position();
   }
   channel_.reports_wait.store(backlog_.empty() ? 0 : 1, std::memory_order_release);
+  if (channel_.wants_previews.load() != 0) write_previews();
   if (!backlog_.empty() && channel_.is_waiting.load() == 0 &&
       std::exchange(called_at_, full_at_) != full_at_) {
     call_progress_thread();
   }
+}
+
+void Reporter::write_previews() {
+  const std::uint64_t before = previews_.position();
+  backlog_.show_new([this](ByteView record, std::uint64_t offset) {
+    return !wire::has_preview(record) ||
+           previews_.write(wire::Preview{writer_.position() + offset}, record);
+  });
+  if (previews_.position() == before) return;
+  written_ = true;
+  call_progress_thread();
 }
 
 void Reporter::wake_rank(Instant now) {

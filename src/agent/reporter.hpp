@@ -26,7 +26,8 @@ class Reporter {
   /// it hasn't, the thread is called at once.
   static constexpr Duration urgent_lying_limit = 200us;
 
-  explicit Reporter(ipc::Channel& channel) : channel_(channel), writer_(channel.reports) {}
+  explicit Reporter(ipc::Channel& channel)
+      : channel_(channel), writer_(channel.reports), previews_(channel.previews) {}
 
   /// False while so much waits for room that a read's payload is better written to its buffer.
   [[nodiscard]] bool takes_payload() const { return backlog_.bytes() < 4 * mebibyte; }
@@ -56,6 +57,7 @@ class Reporter {
   void write(ByteView head, ByteView payload, bool is_watched);
   void catch_up(Instant now);
   void write_backlog();
+  void write_previews();
   void wake_rank(Instant now);
   void watch_records(Instant now);
   void call_progress_thread();
@@ -69,6 +71,7 @@ class Reporter {
   bool is_urgent_ = false;  ///< An urgent notice is among those written, or in the backlog.
 
   ipc::RingBacklog backlog_;
+  ipc::RingWriter previews_;
   std::uint64_t full_at_ = 0;             ///< Where the rank stood when the backlog was last tried.
   std::uint64_t called_at_ = UINT64_MAX;  ///< Where it stood when a full ring last had it called.
 

@@ -95,6 +95,8 @@ struct Channel {
   /// Not 0 while the agent has reports that the ring has no room for. The rank then rings as it
   /// reads, and takes no empty ring for proof that a message has not come.
   Word<std::uint32_t> reports_wait;
+  /// Not 0 while the rank has no memory to read its reports.
+  Word<std::uint32_t> wants_previews;
 
   Word<std::uint64_t> agent_pulse;
   Word<std::uint64_t> rank_pulse;
@@ -112,6 +114,7 @@ struct Channel {
 
   Ring commands;
   Ring reports;
+  Ring previews;  ///< See wire::Preview. Its pages are untouched until one is wanted.
 
   /// A thread that tests in a loop counts while it offers its core.
   [[nodiscard]] bool has_waiter() const {

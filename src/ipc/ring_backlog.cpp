@@ -24,12 +24,31 @@ bool RingBacklog::move_into(RingWriter& ring) {
     if (!ring.stage_bytes({}, rest.first(length))) break;
     bytes_ -= length;
     moved_bytes_ += sizeof(length) + length;
+    if (shown_bytes_ > 0) {
+      shown_bytes_ -= sizeof(length) + length;
+      shown_footprint_ -= Ring::footprint(length);
+    }
     if (rest.size() > length) continue;
     blocks_.pop_front();
     moved_bytes_ = 0;
   }
   ring.publish();
   return bytes_ < before;
+}
+
+void RingBacklog::show_new(absl::FunctionRef<bool(ByteView, std::uint64_t)> show) {
+  std::size_t to_skip = moved_bytes_ + shown_bytes_;
+  for (const auto& block : blocks_) {
+    const std::size_t skipped = std::min(to_skip, block.size());
+    to_skip -= skipped;
+    for (ByteView rest = ByteView{block}.subspan(skipped); !rest.empty();) {
+      const std::uint32_t length = take<std::uint32_t>(rest).value();
+      if (!show(rest.first(length), shown_footprint_)) return;
+      shown_bytes_ += sizeof(length) + length;
+      shown_footprint_ += Ring::footprint(length);
+      rest = rest.subspan(length);
+    }
+  }
 }
 
 }  // namespace orrery::ipc

@@ -4,9 +4,12 @@
 
 **Found by.** The independent test of the last fixes to matching without memory, by a model.
 
-**Likely cause.** A collective's steps are urgent, and so pass [the refusal of new sends](starved-rank-hangs-in-dropping-a-send.md). Their completions lie behind arrivals that the rank has no memory to read.
+**Cause.** A collective's steps are urgent, and so pass [the refusal of new sends](starved-rank-hangs-in-dropping-a-send.md). Their completions lie behind arrivals that the rank has no memory to read.
 It came with [the fix that keeps those arrivals](rank-without-memory-loses-confirmed-messages.md), which stays, since the rank lost confirmed messages before it.
 
-**Fix.** None has been tried. The one for [an earlier send](starved-rank-hangs-in-dropping-an-earlier-send.md) should help here too.
+**Fix.** Its sends end by [previews](starved-rank-hangs-in-dropping-an-earlier-send.md). Its receives can't, as their messages must not pass older ones. So once the reader has starved for 3 s, every receive that has no message fails with `system`.
+To fail them at once was rejected, since a short shortage would then break groups that outlast it today.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** A receive that would have outlasted a longer shortage has to be posted again. Its message stays.
+
+**Test.** The case of this name, and `starved-rank-hangs-behind-a-full-ring`.

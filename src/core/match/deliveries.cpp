@@ -12,6 +12,10 @@ void Deliveries::show(const PostedReceive& peek, Context context, const Envelope
 
 Delivery Deliveries::fetch(const PostedReceive& receive, Context context, const Envelope& envelope,
                            Incarnation sender) {
+  if (envelope.collecting && !has_notices_) {
+    output_.fail(receive.request, Cause::system, envelope.source);
+    return Delivery::refused;
+  }
   wire::CompletionReport report = describe(receive, envelope, sender);
   const std::size_t place = wire::MatcherStatus::class_of(envelope.ticket());
   if (envelope.collecting && !status_.collection_marks[place].try_to_match(notices_read_[place])) {
@@ -65,6 +69,10 @@ Delivery Deliveries::deliver(const PostedReceive& receive, Context context,
 bool Deliveries::apply(const wire::PayloadNotice& notice, ByteView payload) {
   if (notice.outcome == wire::Collection::collected)
     ++notices_read_[wire::MatcherStatus::class_of(notice.ticket)];
+  return end_wait_for(notice, payload);
+}
+
+bool Deliveries::end_wait_for(const wire::PayloadNotice& notice, ByteView payload) {
   const auto entry = awaiting_.extract(key_of(notice.ticket));
   if (!entry) return false;
   const auto [fetch, is_abandoned] = awaited_.extract(entry.mapped().value).mapped();
@@ -89,6 +97,14 @@ bool Deliveries::apply(const wire::PayloadNotice& notice, ByteView payload) {
 std::optional<PendingCopy> Deliveries::take_undecided(const wire::PayloadNotice& notice) {
   const auto entry = undecided_.extract(key_of(notice.ticket));
   return entry ? std::optional{take_pending(entry.mapped())} : std::nullopt;
+}
+
+std::optional<PendingCopy> Deliveries::take_any_undecided(bool only_abandoned) {
+  const auto found = std::ranges::find_if(undecided_, [&](const auto& entry) {
+    return !only_abandoned || pending(entry.second).is_abandoned;
+  });
+  if (found == undecided_.end()) return std::nullopt;
+  return take_pending(undecided_.extract(found).mapped());
 }
 
 /// The payload may wait for a slow page of its sender, which an abandoned receive must not.

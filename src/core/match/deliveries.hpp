@@ -84,8 +84,13 @@ class Deliveries {
 
   /// For every such notice. False unless a receive has matched that message for good.
   bool apply(const wire::PayloadNotice& notice, ByteView payload);
+  /// The part of that which concerns such a receive. It does nothing the second time.
+  bool end_wait_for(const wire::PayloadNotice& notice, ByteView payload);
   /// Ends the tentative match that has waited for that notice, if there is one.
   std::optional<PendingCopy> take_undecided(const wire::PayloadNotice& notice);
+  std::optional<PendingCopy> take_any_undecided(bool only_abandoned);
+  /// Without them, a receive that would have to wait for one fails, and leaves its message.
+  void set_has_notices(bool has) { has_notices_ = has; }
   /// For any request that is in no queue. The agent is told too.
   void abandon(wire::RequestId request);
   /// The agent takes no more commands.
@@ -118,6 +123,7 @@ class Deliveries {
   /// For each CollectionMark, the `collected` notices that have come.
   std::array<std::uint32_t, wire::MatcherStatus::ticket_classes> notices_read_{};
   bool has_left_ = false;
+  bool has_notices_ = true;
 };
 
 // Every small message takes these three, so they are inline.

@@ -138,19 +138,44 @@ std::size_t Matcher::memory_for_rare(ByteView notice) {
   }
 }
 
-void Matcher::do_without_notices() {
+void Matcher::do_without_notices(bool gives_up) {
+  deliveries_.set_has_notices(false);
   searcher_.do_without_notices();
   std::erase_if(deferred_, [&](const Deferred& deferred) {
-    const auto* command = std::get_if<wire::ReceiveCommand>(&deferred.command);
-    if (command == nullptr) return false;
-    const bool is_cancelled = deferred_requests_.at(command->request.value).has_value();
-    if (!is_cancelled && command->waits != 0) return false;
-    deferred_requests_.erase(command->request.value);
-    output_.fail(command->request, is_cancelled ? Cause::cancelled : Cause::envelope_limit,
-                 command->source);
-    return true;
+    return std::visit([&](const auto& command) { return try_to_end(command, gives_up); },
+                      deferred.command);
   });
   start_deferred();
+  while (const auto copy = deliveries_.take_any_undecided(!gives_up)) stalls_.match_again(*copy);
+  // The end of a stall may have handed further cancels on.
+  searcher_.do_without_notices();
+  if (gives_up) receives_.fail_all(Cause::system);
+}
+
+template <typename Command>
+bool Matcher::try_to_end(const Command& deferred, bool gives_up) {
+  if constexpr (requires { deferred.request; }) {
+    Cause cause = gives_up ? Cause::system : Cause::none;
+    wire::PeerId source = wire::any_peer;
+    if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) {
+      source = deferred.source;
+      if (deferred.waits == 0) cause = Cause::envelope_limit;
+    } else if (deferred.request == deferred.claim) {
+      // Nobody waits for the end of a claim.
+      return false;
+    }
+    if (deferred_requests_.at(deferred.request.value)) cause = Cause::cancelled;
+    if (cause == Cause::none) return false;
+    deferred_requests_.erase(deferred.request.value);
+    output_.fail(deferred.request, cause, source);
+    return true;
+  }
+  return false;
+}
+
+void Matcher::preview(ByteView record) {
+  const auto notice = read<wire::PayloadNotice>(record);
+  deliveries_.end_wait_for(notice, record);
 }
 
 bool Matcher::has_message_for(const wire::ReceiveCommand& command) {

@@ -70,7 +70,11 @@ class Matcher {
   }
   /// For a host that has stopped reading the agent's notices, then and after each command. It ends
   /// the cancels that wait for one, and the probes that were not to wait, with `envelope_limit`.
-  void do_without_notices();
+  /// If the host `gives_up`, all receives that have no message yet fail with `system`.
+  void do_without_notices(bool gives_up = false);
+  /// Meanwhile, for a PayloadNotice that `apply` is going to get too.
+  void preview(ByteView record);
+  void resume_notices() { deliveries_.set_has_notices(true); }
   /// Whether a message is here that the receive accepts.
   bool has_message_for(const wire::ReceiveCommand& command);
   [[nodiscard]] bool is_receiving() const { return arrivals_.is_receiving(); }
@@ -98,6 +102,8 @@ class Matcher {
 
   template <typename Command>
   void defer(const Command& command);
+  template <typename Command>
+  bool try_to_end(const Command& deferred, bool gives_up);
   void start_deferred(Cause miss = Cause::no_message);
   /// `miss` is what a probe that finds nothing fails with, if the agent has said so. False, with
   /// nothing done, if the agent has to be asked.

@@ -26,6 +26,8 @@ class PairHost {
   /// From now on the host polls and calls `PairReceiver::tick` at its interval, until that returns
   /// false.
   virtual void start_ticking() = 0;
+  /// Comes before each batch of messages. After a no, those stay where they are.
+  virtual bool finds_memory() { return true; }
 
   // These are for the buffer of an unfinished request. Any may fail, which leaves it to the agent.
   /// Whether it can be copied without waiting for a page.

@@ -16,11 +16,11 @@ void PairReceiver::check_dormant() {
   }
 }
 
-void PairReceiver::poll(wire::PeerId source) {
+bool PairReceiver::poll(wire::PeerId source) {
   Ring* ring = find(source);
-  if (ring == nullptr || !PairRing::poll(ring->reader.next_word())) return;
+  if (ring == nullptr || !PairRing::poll(ring->reader.next_word())) return true;
   begin_polling(*ring);
-  read(*ring);
+  return read(*ring);
 }
 
 bool PairReceiver::try_to_arm() {
@@ -37,24 +37,41 @@ bool PairReceiver::tick(Instant now) {
   return is_ticking_;
 }
 
-void PairReceiver::apply(const wire::PairNotice& notice) {
-  // The agent drops a wake-up while the last is unread, so this must come before any look at a
-  // ring.
-  status_.pair_notices_read.store(++notices_read_);
+bool PairReceiver::apply(const wire::PairNotice& notice) {
   latest_ = Stamp(notice.stamp);
-  if (notice.event == wire::PairEvent::opened) return open(notice);
-  if (notice.event == wire::PairEvent::crowded) return close_largest_idle(notice.capacity);
+  if (!close_for(notice)) return false;
+  // The agent drops a wake-up while the last is unread, so this must come before any look at a
+  // ring that stays open.
+  status_.pair_notices_read.store(++notices_read_);
+  if (notice.event == wire::PairEvent::opened) open(notice);
+  if (notice.event == wire::PairEvent::opened || notice.event == wire::PairEvent::crowded)
+    return true;
   Ring* ring = find(notice.peer);
   if (notice.event == wire::PairEvent::pull) transfers_.begin_pull(notice, ring != nullptr);
-  if (ring == nullptr) return;
-  if (notice.event == wire::PairEvent::pull) return begin_polling(*ring);
-  if (notice.event == wire::PairEvent::revoked) return close(*ring);
-  if (notice.event == wire::PairEvent::woken) {
+  if (ring == nullptr) return true;
+  if (notice.event == wire::PairEvent::pull) {
     begin_polling(*ring);
-    return read(*ring);
+  } else if (notice.event == wire::PairEvent::woken) {
+    begin_polling(*ring);
+    read(*ring);
+  } else {
+    if (is_within_allowance()) ring->reader.release();
+    ring->reader.ring().header().admitted.store(notice.number, std::memory_order_release);
   }
-  if (is_within_allowance()) ring->reader.release();
-  ring->reader.ring().header().admitted.store(notice.number, std::memory_order_release);
+  return true;
+}
+
+/// Ends the ring that the notice has no further use for, if there is one.
+bool PairReceiver::close_for(const wire::PairNotice& notice) {
+  if (notice.event == wire::PairEvent::crowded) return close_largest_idle(notice.capacity);
+  if (notice.event == wire::PairEvent::revoked) return seal(notice.peer);
+  Ring* earlier = notice.event == wire::PairEvent::opened ? find(notice.peer) : nullptr;
+  return earlier == nullptr || drain_and_remove(*earlier);
+}
+
+void PairReceiver::decline(const wire::PairNotice& pull) {
+  status_.pair_notices_read.store(++notices_read_);
+  transfers_.begin_pull(pull, false);
 }
 
 void PairReceiver::doubt(Context first, Context last) {
@@ -67,13 +84,15 @@ void PairReceiver::doubt(Context first, Context last) {
   for (const auto& [source, ring] : rings_) show_doubts(ring);
 }
 
-void PairReceiver::seal(wire::PeerId source) {
-  if (Ring* ring = find(source)) close(*ring);
+bool PairReceiver::seal(wire::PeerId source) {
+  Ring* ring = find(source);
+  return ring == nullptr || close(*ring);
 }
 
-void PairReceiver::seal_all() {
+bool PairReceiver::seal_all() {
   is_closed_ = true;
-  while (!rings_.empty()) close(rings_.begin()->second);
+  while (!rings_.empty() && close(rings_.begin()->second)) continue;
+  return rings_.empty();
 }
 
 PairReceiver::Ring* PairReceiver::find(wire::PeerId source) {
@@ -82,7 +101,6 @@ PairReceiver::Ring* PairReceiver::find(wire::PeerId source) {
 }
 
 void PairReceiver::open(const wire::PairNotice& notice) {
-  if (Ring* earlier = find(notice.peer)) drain_and_remove(*earlier);
   std::unique_ptr<PairMemory> memory = host_.map_ring(notice);
   // A ring that is left like this has never admitted its sender.
   if (!memory || is_closed_ || rings_.size() == PolledWords::limit)
@@ -97,22 +115,28 @@ void PairReceiver::open(const wire::PairNotice& notice) {
 }
 
 /// For a polled ring.
-void PairReceiver::read(Ring& ring, std::size_t most) {
+bool PairReceiver::read(Ring& ring, std::size_t most) {
   ring.idle_ticks = 0;
-  take_records(ring, most);
+  if (ring.is_closing) return close(ring);
+  const bool found_memory = take_records(ring, most);
   // One of the two endpoints has scribbled on the ring, which may cost the messages between them.
   if (ring.reader.is_damaged()) return close(ring);
   if (is_within_allowance()) ring.reader.release();
   words_.set(ring.place, ring.reader.next_word());
+  return found_memory;
 }
 
-void PairReceiver::take_records(Ring& ring, std::size_t most) {
+bool PairReceiver::take_records(Ring& ring, std::size_t most) {
   // The debts note how high the counts have come, before these messages lower them.
   is_within_allowance();
   const std::uint64_t end = ring.reader.position() + ring.reader.ring().capacity();
+  bool found_memory = true;
   for (std::size_t count = 0; count < most && ring.reader.position() < end; ++count) {
-    if (count % Lookahead::batch == 0 && matcher_.lookahead().pays())
-      look_ahead(ring, most - count);
+    if (count % Lookahead::batch == 0) {
+      found_memory = host_.finds_memory();
+      if (!found_memory) break;
+      if (matcher_.lookahead().pays()) look_ahead(ring, most - count);
+    }
     const auto record = ring.reader.read();
     if (!record) break;
     if (record->envelope.is_chunk != 0) [[unlikely]] {
@@ -135,13 +159,14 @@ void PairReceiver::take_records(Ring& ring, std::size_t most) {
                     record->payload);
   }
   publish_counts();
+  return found_memory;
 }
 
 bool PairReceiver::would_take(Context context, std::size_t length) {
   const bool is_doubtful =
       context.value >= wire::private_contexts &&
       (doubtful_[PairHeader::word_of(context)] & PairHeader::bit_of(context)) != 0;
-  return !is_doubtful && is_within_allowance(PairRing::footprint(length));
+  return !is_doubtful && is_within_allowance(PairRing::footprint(length)) && host_.finds_memory();
 }
 
 void PairReceiver::take(const wire::Arrival& arrival, ByteView payload) {
@@ -200,38 +225,47 @@ void PairReceiver::show_doubts(const Ring& ring) const {
   std::ranges::copy(doubtful_, ring.reader.ring().header().doubtful.begin());
 }
 
-/// No room is given back meanwhile, so not even a scribbler can keep records coming.
-void PairReceiver::drain_and_remove(Ring& ring) {
+/// No room is given back meanwhile, so not even a scribbler can keep records coming. A ring that
+/// can't be read to its end yet is polled, and the next `read` goes on closing it.
+bool PairReceiver::drain_and_remove(Ring& ring) {
   ring.is_closing = true;
   ring.reader.ring().header().admitted.store(0);
   while (!ring.reader.try_to_seal()) {
     const std::uint64_t position = ring.reader.position();
-    take_records(ring);
+    if (!take_records(ring)) {
+      begin_polling(ring);
+      words_.set(ring.place, ring.reader.next_word());
+      return false;
+    }
     if (ring.reader.position() == position) break;
   }
   end_polling(ring);
   capacity_ -= ring.reader.ring().capacity();
   rings_.erase(rings_.find(ring.source));
+  return true;
 }
 
-void PairReceiver::close(Ring& ring) {
+bool PairReceiver::close(Ring& ring) {
   const wire::PeerId source = ring.source;
   const std::uint64_t serial = ring.serial;
-  drain_and_remove(ring);
+  if (!drain_and_remove(ring)) return false;
   report_closed(source, serial);
+  return true;
 }
 
 /// A pair that talks in every step of a simulation keeps its ring.
-void PairReceiver::close_largest_idle(std::uint32_t spared_capacity) {
+bool PairReceiver::close_largest_idle(std::uint32_t spared_capacity) {
   constexpr std::int32_t about_two_seconds = 2000;
   Ring* largest = nullptr;
   for (auto& [source, ring] : rings_) {
+    if (ring.is_closing) return close(ring);
     const auto idle = static_cast<std::int32_t>(latest_.units() - ring.dormant_since.units());
     if (ring.place != Ring::dormant || idle < about_two_seconds) continue;
     if (largest == nullptr || ring.reader.ring().capacity() > largest->reader.ring().capacity())
       largest = &ring;
   }
-  if (largest != nullptr && largest->reader.ring().capacity() > spared_capacity) close(*largest);
+  return largest == nullptr || largest->reader.ring().capacity() <= spared_capacity ||
+         close(*largest);
 }
 
 void PairReceiver::report_closed(wire::PeerId source, std::uint64_t serial) {

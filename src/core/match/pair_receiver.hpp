@@ -34,22 +34,27 @@ class PairReceiver {
   /// What the rings hold goes with the matcher's messages, and they take no more.
   ~PairReceiver();
 
+  // Whatever reads or seals rings returns false if the host has found no memory to finish that. It
+  // may then be called again.
+
   /// Reads the polled rings, up to so many records and a ring's worth from each.
-  void poll(std::size_t most = SIZE_MAX) {
+  bool poll(std::size_t most = SIZE_MAX) {
     // From the back, because a damaged ring gives its place to the last.
     for (std::size_t place = polled_.size(); place-- > 0;) {
-      if (wire::PairRing::poll(polled_[place]->reader.next_word())) read(*polled_[place], most);
+      Ring& ring = *polled_[place];
+      if (wire::PairRing::poll(ring.reader.next_word()) && !read(ring, most)) return false;
     }
+    return true;
   }
   /// Polls from now on the dormant rings that hold a message, without waiting for their wake-ups.
   void check_dormant();
   /// After this, the matcher has every message whose send through a ring has succeeded.
-  void poll_all() {
+  bool poll_all() {
     check_dormant();
-    poll();
+    return poll();
   }
   /// Reads that source's ring, if it has one.
-  void poll(wire::PeerId source);
+  bool poll(wire::PeerId source);
   /// For a thread that is about to sleep: has the next message of each ring bring a notice. False
   /// if one has come already, and the thread must look again instead.
   [[nodiscard]] bool try_to_arm();
@@ -58,13 +63,15 @@ class PairReceiver {
   [[nodiscard]] std::uint64_t messages() const { return messages_; }
   [[nodiscard]] bool is_ticking() const { return is_ticking_; }
 
-  void apply(const wire::PairNotice& notice);
+  bool apply(const wire::PairNotice& notice);
+  /// Leaves a pull to the agent.
+  void decline(const wire::PairNotice& pull);
   /// The agent may refuse messages in these private contexts, so it is to get them from now on.
   void doubt(Context first, Context last);
   /// Gives the matcher what the ring still holds. Does nothing if there is no ring.
-  void seal(wire::PeerId source);
+  bool seal(wire::PeerId source);
   /// The same for all rings, and for any that is opened later.
-  void seal_all();
+  bool seal_all();
 
   // The messages of direct connections are not charged either, so they share this account.
   void set_direct_allowance(std::uint64_t bytes) { direct_allowance_ = bytes; }
@@ -102,18 +109,19 @@ class PairReceiver {
   };
 
   Ring* find(wire::PeerId source);
+  bool close_for(const wire::PairNotice& notice);
   void open(const wire::PairNotice& notice);
-  void read(Ring& ring, std::size_t most = SIZE_MAX);
-  void take_records(Ring& ring, std::size_t most = SIZE_MAX);
+  bool read(Ring& ring, std::size_t most = SIZE_MAX);
+  bool take_records(Ring& ring, std::size_t most = SIZE_MAX);
   bool is_within_allowance(std::size_t further_bytes = 0);
   void publish_counts();
   void look_ahead(const Ring& ring, std::size_t most);
   void begin_polling(Ring& ring);
   void end_polling(Ring& ring);
   void show_doubts(const Ring& ring) const;
-  void drain_and_remove(Ring& ring);
-  void close(Ring& ring);
-  void close_largest_idle(std::uint32_t spared_capacity);
+  bool drain_and_remove(Ring& ring);
+  bool close(Ring& ring);
+  bool close_largest_idle(std::uint32_t spared_capacity);
   void report_closed(wire::PeerId source, std::uint64_t serial);
 
   PairHost& host_;

@@ -12,33 +12,57 @@ Record peek(ByteView record) {
 
 }  // namespace
 
-void PairRings::apply(ByteView notice) {
+bool PairRings::apply(ByteView notice) {
+  if (static_cast<wire::ReportKind>(notice.front()) == wire::ReportKind::pair)
+    return apply(peek<wire::PairNotice>(notice));
+  if (!read_rings_before(notice)) return false;
+  words_.note_business_with_agent();
+  matcher_.apply(notice);
+  return true;
+}
+
+bool PairRings::apply(const wire::PairNotice& notice) {
+  if (notice.event == wire::PairEvent::push) {
+    transfers_.begin_push(notice);
+  } else if (notice.event == wire::PairEvent::halt) {
+    transfers_.halt(notice);
+  } else if (notice.is_for_sender()) {
+    sender_.apply(notice);
+  } else {
+    return receiver_.apply(notice);
+  }
+  return true;
+}
+
+inline bool PairRings::read_rings_before(ByteView notice) {
   switch (static_cast<wire::ReportKind>(notice.front())) {
-    case wire::ReportKind::pair: {
-      const auto pair = peek<wire::PairNotice>(notice);
-      if (pair.event == wire::PairEvent::push) return transfers_.begin_push(pair);
-      if (pair.event == wire::PairEvent::halt) return transfers_.halt(pair);
-      return pair.is_for_sender() ? sender_.apply(pair) : receiver_.apply(pair);
-    }
     case wire::ReportKind::arrival: {
       const wire::PeerId source = peek<wire::Arrival>(notice).ticket.source;
-      if (sender_.is_neighbour(source)) receiver_.poll(source);
-      break;
+      return !sender_.is_neighbour(source) || receiver_.poll(source);
     }
     case wire::ReportKind::closed: {
       const Context context = peek<wire::ClosedNotice>(notice).context;
       receiver_.doubt(context, context);
-      receiver_.poll_all();
-      break;
+      return receiver_.poll_all();
     }
     // A receive is not to fail for a loss if its message had been sent before.
     case wire::ReportKind::news:
-      if (peek<wire::NewsNotice>(notice).begins != 0) receiver_.poll_all();
-      break;
-    default: break;
+      return peek<wire::NewsNotice>(notice).begins == 0 || receiver_.poll_all();
+    // The matcher would have these rings sealed too, but it couldn't stop halfway.
+    case wire::ReportKind::standing: {
+      const auto standing = peek<wire::StandingNotice>(notice);
+      return !PeerNews::seals(standing) || receiver_.seal(standing.peer);
+    }
+    case wire::ReportKind::orphan: return receiver_.seal(peek<wire::OrphanNotice>(notice).peer);
+    default: return true;
   }
-  words_.note_business_with_agent();
-  matcher_.apply(notice);
+}
+
+void PairRings::preview(ByteView notice) {
+  if (static_cast<wire::ReportKind>(notice.front()) != wire::ReportKind::pair)
+    return matcher_.preview(notice);
+  const auto pair = peek<wire::PairNotice>(notice);
+  pair.event == wire::PairEvent::pull ? receiver_.decline(pair) : transfers_.decline_push(pair);
 }
 
 void PairRings::note_command(ByteView command) {

@@ -27,8 +27,11 @@ class PairRings {
   PairReceiver& receiver() { return receiver_; }
   RingTransfers& transfers() { return transfers_; }
 
-  /// The host calls this instead of `Matcher::apply`.
-  void apply(ByteView notice);
+  /// The host calls this instead of `Matcher::apply`. False if it has found no memory for the
+  /// messages that must come first, and has to bring the same notice again.
+  bool apply(ByteView notice);
+  /// For a notice that `wire::has_preview`. A transfer is left to the agent.
+  void preview(ByteView notice);
   /// The host calls this for each command that it submits, in their order.
   void note_command(ByteView command);
   /// For `MatcherHost::seal`.
@@ -45,7 +48,12 @@ class PairRings {
       if (command.waits == 0) receiver_.poll_all();
     } else if constexpr (std::is_same_v<Command, wire::StopReceivingCommand> ||
                          std::is_same_v<Command, wire::LeaveCommand>) {
-      receiver_.seal_all();
+      if (!receiver_.seal_all()) {
+        // A matcher that has stopped receiving needs no memory.
+        matcher_.execute(command);
+        receiver_.seal_all();
+        return;
+      }
     } else if constexpr (std::is_same_v<Command, wire::CancelCommand>) {
       receiver_.poll_all();
     }
@@ -53,6 +61,9 @@ class PairRings {
   }
 
  private:
+  bool apply(const wire::PairNotice& notice);
+  bool read_rings_before(ByteView notice);
+
   Matcher& matcher_;
   PolledWords& words_;
   PairSender sender_;

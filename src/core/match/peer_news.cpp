@@ -30,7 +30,7 @@ void PeerNews::fail_receives(ContextQueues& queues, ObstacleTo obstacle_to) {
 void PeerNews::apply(wire::StandingNotice notice) {
   const wire::PeerId peer = notice.peer;
   const bool is_quarantined = notice.quarantine != Cause::none;
-  if (is_quarantined || notice.obstacle != Cause::none) parts_.output.host.seal(peer);
+  if (seals(notice)) parts_.output.host.seal(peer);
   if (notice.is_withheld == 0 && notice.loss == Cause::none) settle();
 
   const Peer before = parts_.peers[peer];

@@ -18,6 +18,10 @@ class PeerNews {
  public:
   PeerNews(MatcherParts parts, Arrivals& arrivals) : parts_(parts), arrivals_(arrivals) {}
 
+  /// Whether the notice calls for `MatcherHost::seal`.
+  static bool seals(const wire::StandingNotice& notice) {
+    return notice.quarantine != Cause::none || notice.obstacle != Cause::none;
+  }
   void apply(wire::StandingNotice notice);
   void apply(const wire::DiscardNotice& notice);
   void apply(const wire::OrphanNotice& notice);

@@ -18,10 +18,13 @@ void remove_from(List& list, Unwanted unwanted) {
 }  // namespace
 
 void RingTransfers::begin_push(const wire::PairNotice& notice) {
-  const Transfer transfer{notice.peer, notice.request, notice.number, notice.buffer};
-  if (pushes_.size() == limit) return end_push(transfer);
-  pushes_.push_back(transfer);
+  if (pushes_.size() == limit) return decline_push(notice);
+  pushes_.push_back({notice.peer, notice.request, notice.number, notice.buffer});
   publish();
+}
+
+void RingTransfers::decline_push(const wire::PairNotice& notice) {
+  end_push({notice.peer, notice.request, notice.number, notice.buffer});
 }
 
 void RingTransfers::halt(const wire::PairNotice& notice) {

@@ -30,6 +30,7 @@ class RingTransfers {
   ~RingTransfers() { words_.set_has_transfers(false); }
 
   void begin_push(const wire::PairNotice& notice);
+  void decline_push(const wire::PairNotice& notice);
   void halt(const wire::PairNotice& notice);
   void begin_pull(const wire::PairNotice& notice, bool has_ring);
   /// False if it is dropped, as its transfer is over.

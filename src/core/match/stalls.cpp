@@ -22,8 +22,10 @@ void Stalls::match_again(const PendingCopy& copy) {
     end(copy, false);
   } else {
     copy.queues->stall->is_copying = false;
+    const PoolIndex message = copy.queue->marked();
+    copy.queue->mark(no_index);
     arrivals_.hand_over({.buffer = {copy.report.address, copy.room}, .request = request},
-                        *copy.queues, *copy.queue, copy.queue->marked());
+                        *copy.queues, *copy.queue, message);
     catch_up(*copy.queues);
   }
   if (copy.is_abandoned) parts_.deliveries.abandon(request);

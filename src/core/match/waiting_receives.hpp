@@ -41,6 +41,12 @@ class WaitingReceives {
     const PostedReceive receive = take(position);
     output_.fail(receive.request, cause, receive.pattern.source, value);
   }
+  /// It takes no memory.
+  void fail_all(Cause cause) {
+    for (std::uint32_t request = 0; size_ > 0; ++request) {
+      if (positions_[request].queues != nullptr) fail(positions_[request], cause);
+    }
+  }
 
   /// Whoever has looked in vain may look again, and must then hear of a cut like one who waits.
   void note_poll(const Pattern& pattern) {

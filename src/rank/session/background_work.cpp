@@ -14,6 +14,7 @@ Duration BackgroundWork::run(bool was_called) {
     return ProgressEngine::transfer_tick;
   lock_.lock_in_background();
   Lock held(lock_, std::adopt_lock);
+  reports_.tend_starvation();
   drain(held);
   const Duration until_task_tick = tend_tasks(held);
   // For a task that is left alone, this thread has to be woken by every message and publication.
@@ -77,7 +78,8 @@ Duration BackgroundWork::tend_pair_rings(bool serves_tasks) {
     next_pair_tick_ = ProgressThread::next_tick(now);
     if (!receiver.tick(now)) return 1h;
   }
-  return !serves_tasks || receiver.try_to_arm() ? next_pair_tick_ - now : Duration{};
+  const bool may_sleep = !serves_tasks || reports_.is_starved() || receiver.try_to_arm();
+  return may_sleep ? next_pair_tick_ - now : Duration{};
 }
 
 Duration BackgroundWork::tend_sockets(bool serves_tasks) {

@@ -38,6 +38,7 @@ ReportReader::ReportReader(ipc::Channel& channel, SessionLock& lock, const Descr
 
 void ReportReader::start(const wire::AttachReply& agent) {
   ring_ = ipc::RingReader(channel_.reports);
+  previews_.start_over();
   status_.start_over();
   reserve::grow_to(reserve_for(agent.unexpected_bytes));
   core::MatcherHost& host = *this;
@@ -77,8 +78,14 @@ bool ReportReader::finds_memory(std::size_t further_bytes) {
   const bool is_enough = !(is_low && reserve::is_spent()) &&
                          (further_bytes == 0 || reserve::could_allocate(further_bytes));
   if (is_enough || !matcher_->is_receiving()) return true;
-  if (!is_starved_.exchange(true)) matcher_->do_without_notices();
+  if (is_starved()) return false;
+  previews_.begin(ring_.position());
+  starved_at_ = Clock::now();
+  is_starved_ = true;
   publish_position();
+  commands_.wake_agent();
+  lock_.call_progress_thread();
+  matcher_->do_without_notices();
   return false;
 }
 
@@ -93,13 +100,15 @@ void ReportReader::review_memory() {
   const ByteView next = ring_reader().read();
   if (!finds_memory(next.empty() ? 0 : matcher_->memory_for(next))) return;
   is_starved_ = false;
+  previews_.end();
+  matcher_->resume_notices();
   publish_position();
   lock_.call_progress_thread();
 }
 
-void ReportReader::end_starved_command() {
-  review_memory();
-  if (is_starved()) run_matcher([&] { matcher_->do_without_notices(); });
+void ReportReader::do_without_notices() {
+  const bool gives_up = Clock::now() >= starved_at_ + patience_without_memory;
+  run_matcher([&] { matcher_->do_without_notices(gives_up); });
 }
 
 /// A claim keeps its message, and takes more memory.
@@ -146,23 +155,33 @@ void ReportReader::prefetch(wire::RequestId request, std::uint64_t address) {
 void ReportReader::read(Caller caller) {
   placer_.set_caller(caller);
   run_matcher([&] {
-    for (std::size_t count = 0; count < batch_records; ++count) {
-      if (caller == Caller::progress_thread && count > 0 && placer_.has_work()) break;
-      ipc::RingReader reader = ring_;
-      const ByteView record = reader.read();
-      if (!record.empty() && !finds_memory(matcher_->memory_for(record))) return;
-      ring_ = reader;
-      if (record.empty()) break;
-      take_record(record);
-    }
-    if (caller != Caller::watchdog && finds_memory())
-      pairs_->receiver().poll(caller == Caller::application && !lacks_memory() ? SIZE_MAX : 1);
+    if (!still_starves()) read_in_order(caller);
+    if (is_starved() && caller != Caller::watchdog) read_previews();
   });
   placer_.set_caller(Caller::application);
   ring_.release();
   if (channel_.reports_wait.load(std::memory_order_relaxed) != 0) commands_.wake_agent();
   if (placer_.has_work()) settle(caller);
   publish_position();
+}
+
+inline void ReportReader::read_in_order(Caller caller) {
+  for (std::size_t count = 0; count < batch_records; ++count) {
+    if (caller == Caller::progress_thread && count > 0 && placer_.has_work()) break;
+    ipc::RingReader reader = ring_;
+    const ByteView record = reader.read();
+    if (record.empty()) break;
+    if (!finds_memory(matcher_->memory_for(record)) || !take_record(record)) return;
+    ring_ = reader;
+    if (is_starved()) return previews_.begin(ring_.position());
+  }
+  if (caller != Caller::watchdog)
+    pairs_->receiver().poll(caller == Caller::application && !lacks_memory() ? SIZE_MAX : 1);
+}
+
+void ReportReader::read_previews() {
+  for (ByteView record = previews_.read(); !record.empty(); record = previews_.read())
+    take_preview(record);
 }
 
 std::uint64_t ReportReader::ask_for_echo() {
@@ -191,21 +210,50 @@ std::size_t ReportReader::read_directly(Caller caller, Instant now) {
   return count;
 }
 
-void ReportReader::take_record(ByteView record) {
+bool ReportReader::take_record(ByteView record) {
   const auto kind = static_cast<wire::ReportKind>(record.front());
   if (kind == wire::ReportKind::closed || kind == wire::ReportKind::interruption)
     has_heard_of_closing_ = true;
-  if (kind == wire::ReportKind::direct)
-    return direct_->apply(take<wire::DirectNotice>(record).value());
-  if (wire::is_notice(record)) return pairs_->apply(record);
-  if (kind != wire::ReportKind::completion)
-    return placer_.pass_on(take<wire::PeerReport>(record).value());
-  const auto report = take<wire::CompletionReport>(record);
-  ORRERY_INVARIANT(report && report->unplaced == record.size());
-  pairs_->transfers().note_completion(report->request);
-  direct_->note_completion(report->request);
-  if (report->cause != Cause::none) matcher_->note_failure(*report);
-  record.empty() ? placer_.pass_on(*report) : placer_.pass_on(*report, record);
+  if (previews_.has_given(record, ring_.position())) [[unlikely]] {
+    meet_again(record);
+  } else if (kind == wire::ReportKind::completion) {
+    const auto report = take<wire::CompletionReport>(record).value();
+    direct_->note_completion(report.request);
+    take_completion(report, record);
+  } else if (kind == wire::ReportKind::direct) {
+    direct_->apply(take<wire::DirectNotice>(record).value());
+  } else if (wire::is_notice(record)) {
+    return pairs_->apply(record);
+  } else {
+    placer_.pass_on(take<wire::PeerReport>(record).value());
+  }
+  return true;
+}
+
+void ReportReader::take_preview(ByteView record) {
+  if (wire::is_notice(record)) return pairs_->preview(record);
+  const auto report = take<wire::CompletionReport>(record).value();
+  take_completion(report, record);
+}
+
+/// Does what had to wait for the records before this one.
+void ReportReader::meet_again(ByteView previewed) {
+  const auto kind = static_cast<wire::ReportKind>(previewed.front());
+  if (kind == wire::ReportKind::payload) matcher_->apply(previewed);
+  if (kind == wire::ReportKind::completion)
+    direct_->note_completion(take<wire::CompletionReport>(previewed).value().request);
+}
+
+inline void ReportReader::take_completion(wire::CompletionReport report, ByteView payload) {
+  ORRERY_INVARIANT(report.unplaced == payload.size());
+  pairs_->transfers().note_completion(report.request);
+  if (report.cause != Cause::none) [[unlikely]] {
+    matcher_->note_failure(report);
+    // Such an error promises that its event is there, for which a program may wait.
+    if (is_starved() && report.cause >= Cause::peer_died && report.cause <= Cause::self_stopped)
+      report.cause = Cause::system;
+  }
+  payload.empty() ? placer_.pass_on(report) : placer_.pass_on(report, payload);
 }
 
 void ReportReader::settle(Caller caller) {

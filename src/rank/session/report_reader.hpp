@@ -10,6 +10,8 @@
 // The agent has acknowledged what is in its ring, so none of that may be lost for want of memory.
 // It goes into the reserve. If that runs low, the agent holds the senders back, and if it is spent
 // all the same, the reader starves: it leaves the records where they are until there is memory.
+// No request waits for that. Those of the agent end by previews, and the matcher's fail after a
+// while.
 #pragma once
 
 #include "core/match/direct_connections.hpp"
@@ -17,6 +19,7 @@
 #include "rank/memory/pair_mappings.hpp"
 #include "rank/session/command_writer.hpp"
 #include "rank/session/placer.hpp"
+#include "rank/session/preview_reader.hpp"
 #include "rank/session/socket_set.hpp"
 #include "rank/session/status_writer.hpp"
 #include "wire/attach.hpp"
@@ -32,6 +35,9 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
  public:
   /// `read` takes at most so many records.
   static constexpr std::size_t batch_records = core::Lookahead::batch;
+  /// A receive outlasts a shortage as long as any harmless pause. It fails before its error would
+  /// be late, had its source been lost unheard.
+  static constexpr Duration patience_without_memory = 3s;
 
   /// `socket` is the one to the present agent.
   ReportReader(ipc::Channel& channel, SessionLock& lock, const Descriptor& socket,
@@ -44,7 +50,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
 
   /// Whether `read` has anything to do. Any thread may poll this.
   [[nodiscard]] bool has_input() const {
-    return has_reports() || (pair_words_.has_record() && !is_starved());
+    return has_reports() || (is_starved() ? previews_.has_input() : pair_words_.has_record());
   }
   /// The same for the agent's ring alone.
   [[nodiscard]] bool has_reports() const {
@@ -70,6 +76,10 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   }
   /// Ends either state if there is memory again.
   void review_memory();
+  /// Follows each command, and each round of the progress thread.
+  void tend_starvation() {
+    if (still_starves()) do_without_notices();
+  }
   bool still_starves() {
     if (is_starved()) [[unlikely]] {
       review_memory();
@@ -87,9 +97,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
       direct_->note_command(command);
       pairs_->execute(command);
     });
-    if (is_starved()) [[unlikely]] {
-      end_starved_command();
-    }
+    tend_starvation();
     if (placer_.has_work()) [[unlikely]] {
       settle(Caller::application);
     }
@@ -118,7 +126,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   NeighbourPools& neighbour_pools() { return pair_mappings_.pools(); }
   /// For a thread that is about to sleep. False if it must look again instead.
   bool try_to_arm_pairs() {
-    return !pairs_ || (!has_transfers() && pairs_->receiver().try_to_arm());
+    return !pairs_ || (!has_transfers() && (is_starved() || pairs_->receiver().try_to_arm()));
   }
 
   /// Null without a matcher.
@@ -161,12 +169,19 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   }
   bool has_message_for(const wire::ReceiveCommand& command);
   /// Comes before each step that takes something in, which may need so much beyond the usual.
-  bool finds_memory(std::size_t further_bytes = 0);
+  bool finds_memory(std::size_t further_bytes);
+  bool finds_memory() override { return finds_memory(0); }
   void tell_agent_of_memory(bool is_low);
-  void end_starved_command();
+  void do_without_notices();
   void give_up();
   void end_matcher();
-  void take_record(ByteView record);
+  void read_in_order(Caller caller);
+  void read_previews();
+  /// False if memory has run out, and the record must be read again.
+  bool take_record(ByteView record);
+  void take_preview(ByteView record);
+  void meet_again(ByteView previewed);
+  void take_completion(wire::CompletionReport report, ByteView payload);
   /// Ends a call that may have left work to the placer.
   void settle(Caller caller);
   void publish_position();
@@ -210,6 +225,8 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   CommandWriter& commands_;
   ReportSink& sink_;
   ipc::RingReader ring_;
+  PreviewReader previews_{channel_};
+  Instant starved_at_;
   std::atomic<bool> traces_ = false;
   std::atomic<bool> has_heard_of_closing_ = false;
   std::atomic<bool> has_run_ = false;

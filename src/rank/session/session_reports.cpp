@@ -25,6 +25,7 @@ bool Session::try_to_tend() {
   if (!held) return false;
   if (phase() != Phase::attached) return true;
   reports_.review_memory();
+  if (is_starved()) lock_.call_progress_thread();
   const std::uint64_t copy = reports_.placer().placing() ? reports_.placer().copies() : 0;
   if (std::exchange(copies_seen_, copy) == copy && copy != 0) {
     for (std::size_t count = 0; count < ring_records && reports_.ring_reader().ready();
@@ -61,9 +62,12 @@ void Session::foresee(const wire::PeerReport& report) {
 }
 
 void Session::take_completion(const wire::CompletionReport& report) {
-  const Cause cause = report.cause;
   ORRERY_INVARIANT(report.request.value < requests_.capacity());
   RequestState& request = requests_[report.request];
+  // The name that a preview gives to a peer may still mean another here.
+  const Cause cause =
+      request.operation == Operation::group && is_starved() ? Cause::system : report.cause;
+  if (cause == Cause::system && is_starved()) request.detail = out_of_memory.detail;
   request.matched = report.matched != 0;
   fill_in(request.completion, report,
           request.members != nullptr ? request.members->table.rank_of(report.peer) : request.peer);

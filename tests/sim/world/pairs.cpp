@@ -70,7 +70,10 @@ void Pairs::apply(ByteView notice) {
   const Bug bug = world_.pair_bug;
   if (process_.is_attaching() || (bug == Bug::skips_ring && kind == wire::ReportKind::arrival))
     return matcher_.apply(notice);
-  if (kind != wire::ReportKind::pair) return rings().apply(notice);
+  if (kind != wire::ReportKind::pair) {
+    rings().apply(notice);
+    return;
+  }
   auto pair = take<wire::PairNotice>(notice).value();
   if (bug == Bug::loses_wake_up && pair.event == wire::PairEvent::woken) return;
   if (bug == Bug::admits_early && pair.event == wire::PairEvent::admitted) ++pair.number;

@@ -4,30 +4,13 @@
 
 #include <cstdio>
 #include <cstdlib>
-#include <fstream>
 #include <orrery/orrery.hpp>
 #include <thread>
 
+#include "../../empty_heap.hpp"
+
 using namespace orrery;
 using namespace std::chrono_literals;
-
-namespace {
-
-void set_limit(rlim_t bytes) {
-  const rlimit limit{bytes, RLIM_INFINITY};
-  setrlimit(RLIMIT_AS, &limit);
-}
-
-void use_up_memory() {
-  rlim_t pages = 0;
-  std::ifstream("/proc/self/statm") >> pages;
-  set_limit(pages * 4096 + (1 << 20));
-  for (std::size_t piece = 1 << 20; piece >= 16; piece /= 2) {
-    for (void* volatile more = &pages; more != nullptr;) more = std::malloc(piece);
-  }
-}
-
-}  // namespace
 
 int main() {
   std::setvbuf(stdout, nullptr, _IONBF, 0);
