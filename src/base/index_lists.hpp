@@ -79,6 +79,12 @@ class IndexList {
   /// `no_index` if it is empty.
   [[nodiscard]] PoolIndex oldest() const { return head_; }
   [[nodiscard]] PoolIndex after(PoolIndex index) const { return links_.after(head_, index); }
+  [[nodiscard]] PoolIndex newest() const {
+    return head_ == no_index ? no_index : links_.newest(head_);
+  }
+  [[nodiscard]] PoolIndex before(PoolIndex index) const {
+    return index == head_ ? no_index : links_.newest(index);
+  }
   template <typename Wanted>
   [[nodiscard]] PoolIndex find(Wanted wanted) const {
     return links_.find(head_, wanted);

@@ -186,6 +186,13 @@ add_test(NAME short_of_memory COMMAND orrery_command run --bind none ${network} 
                                       $<TARGET_FILE:rank_short_of_memory>)
 set_tests_properties(short_of_memory PROPERTIES LABELS rank TIMEOUT 120)
 
+add_executable(rank_records_without_heap records_without_heap.cpp scarce_heap.cpp)
+target_include_directories(rank_records_without_heap PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+set_target_properties(rank_records_without_heap PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(rank_records_without_heap PRIVATE orrery_rank GTest::gtest_main)
+add_test(NAME records_without_heap COMMAND rank_records_without_heap)
+set_tests_properties(records_without_heap PROPERTIES LABELS rank TIMEOUT 120)
+
 # Every kind of request against every event.
 add_executable(rank_requests requests/events.cpp requests/kinds.cpp conformance/harness.cpp scarce_heap.cpp)
 set_target_properties(rank_requests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -4,8 +4,13 @@
 
 **Found by.** The independent test of the last fixes to teams and to matching without memory, by a model.
 
-**Likely cause.** Placer::may_wait in src/rank/session/placer.cpp looks at the rights of a buffer of up to 8 KB, and the match is final from then on. Placer::place_next copies later.
+**Cause.** Placer::may_wait in src/rank/session/placer.cpp looks at the rights of a buffer of up to 8 KB, and the match is final from then on. Placer::place_next copies later.
 
-**Fix.** None has been tried. The finder's idea: Keep the match of a pending copy tentative, as for longer messages. Not tried.
+**Fix.** Such a message is only lent to its receive. A gap keeps its place among the unexpected messages, and it goes back there if the copy fails. A claimed one stays with its claim.
+A tentative match was rejected as before: it stops all matching in the context for one slow page, which `stuck-payload-keeps-its-place` forbids.
 
-**Test.** The case of this name, which is marked as open.
+**What remains.** Later messages may have matched meanwhile. If the sender has been lost or replaced during the copy, or is no rank and has left, the message is still gone, and the error says so.
+
+**Cost.** A node for each short copy that is put off, and one more test when a message is taken from its queue.
+
+**Test.** The case of this name, and `Stalls.ShortMessagesWhoseCopiesFailGoBackToTheirPlaces`.

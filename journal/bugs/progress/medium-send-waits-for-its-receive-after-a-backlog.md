@@ -4,8 +4,10 @@
 
 **Found by.** The independent test of the last fixes to teams and to matching without memory, by a model.
 
-**Likely cause.** Selector::choose in src/core/message/selector.cpp proposes eager above 64 KB only for StreamLoad::idle, and its fallbacks are not `collectable`.
+**Cause.** Selector::choose in src/core/message/selector.cpp proposes eager above 64 KB only for StreamLoad::idle, and its fallbacks are not `collectable`.
 
-**Fix.** None has been tried. The finder's idea: Make a message collectable if it would have been eager on an idle stream. Not tried.
+**Fix.** A message that would have been eager on an idle stream is collectable on a busy one, and keeps its protocol. The limit itself still follows the link's measured rate.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** Such payloads now take room in their receiver's budget, as eager ones do. Speed was not measured.
+
+**Test.** The case of this name.

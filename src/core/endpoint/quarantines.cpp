@@ -52,6 +52,13 @@ void Quarantines::quarantine(Endpoint& endpoint, std::span<const wire::PeerId> p
   const auto spared = [&](wire::PeerId peer) { return peer == endpoint.id && !out_of_touch; };
   for (const wire::PeerId peer : peers) accesses_.end_accesses(peer, endpoint, cause);
   for (const wire::PeerId peer : peers) endpoints_.direct().note_loss(endpoint, peer, cause);
+  // The application may have had `peer_left` of these, which says that their messages remain.
+  std::vector<wire::PeerId> leavers;
+  std::ranges::copy_if(peers, std::back_inserter(leavers), [&](wire::PeerId peer) {
+    return !out_of_touch && !spared(peer) && directory_.find(peer)->is_done_sending &&
+           endpoint.quarantine(peer) == nullptr;
+  });
+  for (const wire::PeerId leaver : leavers) standings_.orphan_messages(endpoint, leaver);
   for (const wire::PeerId peer : peers) {
     if (spared(peer)) continue;
     const auto [entry, first] = endpoint.quarantined.try_emplace(peer);
@@ -85,6 +92,8 @@ void Quarantines::quarantine(Endpoint& endpoint, std::span<const wire::PeerId> p
     standings_.break_collectives(endpoint, peer, *endpoint.quarantine(peer));
     standings_.discard(endpoint, peer, {.which = wire::Discarded::waiting, .cause = cause});
   }
+  for (const wire::PeerId leaver : leavers)
+    standings_.break_collectives_of_leaver(endpoint, leaver);
 }
 
 void Quarantines::await_successor(Endpoint& endpoint, wire::PeerId leaver, bool has_failed) {

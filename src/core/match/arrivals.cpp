@@ -23,11 +23,11 @@ void Arrivals::arrive(const wire::Arrival& arrival, ByteView payload) {
   if (queues.stall) return false;
   const PoolIndex found = queues.posted.find(arrival.ticket.source, arrival.tag);
   if (found == no_index || queues.posted[found].mode != ReceiveMode::take) return false;
-  if (parts_.deliveries.copy(parts_.receives.take({&queues, found}), queues.context,
-                             envelope_of(arrival), arrival.incarnation,
-                             payload) == Delivery::refused) {
-    return false;
-  }
+  const PostedReceive& receive = parts_.receives.take({&queues, found});
+  const Delivery outcome = parts_.deliveries.copy(receive, queues.context, envelope_of(arrival),
+                                                  arrival.incarnation, payload);
+  if (outcome == Delivery::refused) return false;
+  if (outcome == Delivery::lent) lend(receive.request, queues);
   parts_.messages.pass(arrival, payload);
   return true;
 }
@@ -65,6 +65,7 @@ void Arrivals::present(ContextQueues& queues, const Envelope& envelope) {
     const PostedReceive receive = parts_.receives.take({&queues, found});
     const Delivery outcome = offer(receive, queues.context, envelope);
     if (outcome == Delivery::tentative) keep_marked(receive.request, queues, envelope);
+    if (outcome == Delivery::lent) lend(receive.request, queues);
     if (outcome != Delivery::refused) return;
   }
   keep(queues, envelope);
@@ -73,8 +74,48 @@ void Arrivals::present(ContextQueues& queues, const Envelope& envelope) {
 void Arrivals::hand_over(const PostedReceive& receive, ContextQueues& queues,
                          UnexpectedQueue& queue, PoolIndex message) {
   const Delivery outcome = offer(receive, queues.context, queue[message]);
-  if (outcome == Delivery::taken) queue.take(message);
+  if (outcome == Delivery::lent)
+    lend(receive.request, queues, &queue == &queues.unexpected ? message : no_index);
+  if (outcome == Delivery::taken || outcome == Delivery::lent) queue.take(message);
   if (outcome == Delivery::tentative) mark(receive.request, queues, queue, message);
+}
+
+[[gnu::noinline]] void Arrivals::lend(wire::RequestId request, ContextQueues& queues,
+                                      PoolIndex message) {
+  queues.unexpected.leave_gap(request, message);
+  parts_.deliveries.pending(request).lender = &queues;
+}
+
+void Arrivals::end_loan(const PendingCopy& copy, bool succeeded, ByteView payload) {
+  ContextQueues& queues = *copy.lender;
+  const Envelope& lent = copy.envelope;
+  const wire::RequestId request = copy.report.request;
+  if (succeeded || !copy.may_go_back || !is_receiving_ || parts_.contexts.closure(queues.context) ||
+      parts_.peers[lent.source].is_drained()) {
+    queues.unexpected.close_gap(request);
+    return parts_.deliveries.end_copy(copy, succeeded);
+  }
+  const wire::Arrival again{.context = queues.context,
+                            .ticket = {.source = lent.source, .sequence = lent.sequence},
+                            .incarnation = copy.report.incarnation,
+                            .tag = lent.tag,
+                            .immediate = lent.immediate,
+                            .length = lent.length};
+  const PoolIndex message =
+      queues.unexpected.fill_gap(request, parts_.messages.keep(again, payload), latest_);
+  parts_.contexts.list(queues, lent.source);
+  parts_.output.fail(request, Cause::bad_buffer, lent.source);
+  if (queues.stall) {
+    queues.stall->receives.clear();
+    for (const PoolIndex index : queues.posted.all())
+      queues.stall->receives.push_back({queues.posted[index].request, queues.posted[index].order});
+    return;
+  }
+  for (const std::size_t with_it = queues.unexpected.size(); queues.unexpected.size() == with_it;) {
+    const PoolIndex found = queues.posted.find(lent.source, lent.tag);
+    if (found == no_index) return;
+    hand_over(parts_.receives.take({&queues, found}), queues, queues.unexpected, message);
+  }
 }
 
 void Arrivals::set_aside(ContextQueues& queues, const Envelope& envelope) {
@@ -123,6 +164,7 @@ bool Arrivals::meet_receive(ContextQueues& queues, const wire::Arrival& arrival,
       const Delivery outcome =
           parts_.deliveries.copy(receive, queues.context, envelope, arrival.incarnation, payload);
       if (outcome == Delivery::refused) continue;
+      if (outcome == Delivery::lent) lend(receive.request, queues);
       if (outcome == Delivery::tentative) [[unlikely]] {
         SharedBytes& room = begin_stall(queues).unfilled;
         keep_marked(receive.request, queues, parts_.messages.keep(arrival, payload, &room));

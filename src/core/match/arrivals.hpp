@@ -35,6 +35,8 @@ class Arrivals {
   /// Gives a receive that is in no queue the message that it has found in one of the context's.
   void hand_over(const PostedReceive& receive, ContextQueues& queues, UnexpectedQueue& queue,
                  PoolIndex message);
+  /// Ends the copy of a message that was lent.
+  void end_loan(const PendingCopy& copy, bool succeeded, ByteView payload);
   /// For a message that no receive takes now.
   void keep(ContextQueues& queues, const Envelope& envelope) {
     queues.is_stalled() ? queues.stall->push(envelope, latest_)
@@ -55,6 +57,8 @@ class Arrivals {
   void refuse(const wire::Arrival& arrival, ByteView payload, Cause cause, std::uint64_t value);
   void decide(const wire::Arrival& arrival, bool is_taken);
   Delivery offer(const PostedReceive& receive, Context context, const Envelope& envelope);
+  /// The message is that unexpected one, or else newer than all of those.
+  void lend(wire::RequestId request, ContextQueues& queues, PoolIndex message = no_index);
   static ContextStall& begin_stall(ContextQueues& queues);
   /// Keeps the message of a tentative copy, which is in no queue yet.
   void keep_marked(wire::RequestId request, ContextQueues& queues, const Envelope& envelope);

@@ -27,8 +27,9 @@ void Claims::receive(const wire::ReceiveClaimedCommand& command) {
   const bool is_held = claim.state == Claim::State::held;
   if (claim.is_copying || (!is_held && is_withheld(claim))) return stalled_.push_back(command);
   if (!is_held) output_.complete(failure_of(receive, claim));
-  const Delivery outcome =
-      is_held ? deliveries_.deliver(receive, claim.context, claim.envelope) : Delivery::refused;
+  const Delivery outcome = is_held
+                               ? deliveries_.deliver(receive, claim.context, claim.envelope, true)
+                               : Delivery::refused;
   if (outcome == Delivery::tentative) {
     claim.is_copying = true;
     deliveries_.pending(command.request).claim = command.claim;

@@ -69,7 +69,7 @@ void Contexts::forget_some_idle() {
     if (next == queues_.end()) next = queues_.begin();
     auto& [context, queues] = *next;
     last_swept_ = context;
-    const bool is_idle = queues.size() == 0 && !queues.stall;
+    const bool is_idle = queues.size() == 0 && !queues.stall && !queues.unexpected.has_gaps();
     if (is_idle) index_.remove(context, queues);
     next = is_idle ? queues_.erase(next) : std::next(next);
   }

@@ -57,12 +57,12 @@ Delivery Deliveries::fetch(const PostedReceive& receive, Context context, const 
 }
 
 Delivery Deliveries::deliver(const PostedReceive& receive, Context context,
-                             const Envelope& envelope) {
+                             const Envelope& envelope, bool is_claimed) {
   const Incarnation sender = messages_.sender_of(envelope);
-  const Delivery outcome =
-      envelope.at_sender ? fetch(receive, context, envelope, sender)
-                         : copy(receive, context, envelope, sender, messages_.payload_of(envelope));
-  if (outcome == Delivery::taken) messages_.release(envelope);
+  const Delivery outcome = envelope.at_sender ? fetch(receive, context, envelope, sender)
+                                              : copy(receive, context, envelope, sender,
+                                                     messages_.payload_of(envelope), is_claimed);
+  if (outcome == Delivery::taken || outcome == Delivery::lent) messages_.release(envelope);
   return outcome;
 }
 

@@ -36,12 +36,16 @@ struct PendingCopy {
   ContextQueues* queues = nullptr;
   UnexpectedQueue* queue = nullptr;
   bool is_abandoned = false;
+  // For one whose message is lent, where its gap is, and whether news has spared the message.
+  ContextQueues* lender = nullptr;
+  bool may_go_back = true;
 };
 
 enum class Delivery : std::uint8_t {
   taken,      ///< The receive has used the message up.
   refused,    ///< It has ended without the message.
   tentative,  ///< Its copy is pending, and will decide between those two. See Stalls.
+  lent,       ///< As `taken`, but its copy is pending, and gives the message back if that fails.
 };
 
 class Deliveries {
@@ -64,13 +68,19 @@ class Deliveries {
   void show(const PostedReceive& peek, Context context, const Envelope& envelope,
             Incarnation sender);
 
-  /// For a payload that is in hand.
+  /// For a payload that is in hand. A message that `is_claimed` is never lent.
   Delivery copy(const PostedReceive& receive, Context context, const Envelope& envelope,
-                Incarnation sender, ByteView payload);
+                Incarnation sender, ByteView payload, bool is_claimed = false);
   Delivery fetch(const PostedReceive& receive, Context context, const Envelope& envelope,
                  Incarnation sender);
-  /// Either of those for a kept message, which is released if it is taken.
-  Delivery deliver(const PostedReceive& receive, Context context, const Envelope& envelope);
+  /// Either of those for a kept message, which is released if it is taken or lent.
+  Delivery deliver(const PostedReceive& receive, Context context, const Envelope& envelope,
+                   bool is_claimed = false);
+  /// News has taken such messages from the receivable ones, so none that is lent may join those.
+  template <typename IsMeant>
+  void write_off(IsMeant is_meant) {
+    for (auto& [request, copy] : pending_) copy.may_go_back &= !is_meant(copy.envelope);
+  }
 
   [[nodiscard]] bool is_pending(wire::RequestId request) const {
     return pending_.contains(request.value);
@@ -81,6 +91,11 @@ class Deliveries {
   }
   /// Completes a receive that has used up its message, and ends a send that waits for that.
   void conclude(const wire::CompletionReport& report, const Envelope& envelope);
+  /// The same at the end of a copy that was pending.
+  void end_copy(PendingCopy copy, bool succeeded) {
+    if (!succeeded) copy.report.cause = Cause::bad_buffer;
+    conclude(copy.report, copy.envelope);
+  }
 
   /// For every such notice. False unless a receive has matched that message for good.
   bool apply(const wire::PayloadNotice& notice, ByteView payload);
@@ -105,9 +120,8 @@ class Deliveries {
   };
 
   /// No other receive would get a collective's message, and its sender may exit during the copy.
-  static bool is_tentative(Context context, const Envelope& envelope) {
-    return !envelope.at_sender && envelope.length > wire::inline_limit &&
-           context.value < wire::private_contexts;
+  static bool is_revocable(Context context, const Envelope& envelope) {
+    return !envelope.at_sender && context.value < wire::private_contexts;
   }
   Copy begin_copy(wire::CompletionReport& report, std::uint64_t room, const Envelope& envelope,
                   ByteView payload);
@@ -129,7 +143,8 @@ class Deliveries {
 // Every small message takes these three, so they are inline.
 
 inline Delivery Deliveries::copy(const PostedReceive& receive, Context context,
-                                 const Envelope& envelope, Incarnation sender, ByteView payload) {
+                                 const Envelope& envelope, Incarnation sender, ByteView payload,
+                                 bool is_claimed) {
   wire::CompletionReport report = describe(receive, envelope, sender);
   const Copy outcome = begin_copy(report, receive.buffer.length, envelope, payload);
   if (outcome == Copy::bad_buffer) [[unlikely]] {
@@ -137,7 +152,8 @@ inline Delivery Deliveries::copy(const PostedReceive& receive, Context context,
     return Delivery::refused;
   }
   if (outcome == Copy::done) conclude(report, envelope);
-  if (outcome == Copy::done || !is_tentative(context, envelope)) return Delivery::taken;
+  if (outcome == Copy::done || !is_revocable(context, envelope)) return Delivery::taken;
+  if (envelope.length <= wire::inline_limit && !is_claimed) return Delivery::lent;
   output_.host.note_tentative(report.request);
   return Delivery::tentative;
 }

@@ -46,6 +46,8 @@ bool DirectConnection::try_to_send(const wire::SendCommand& command, ByteView pa
       !parts_.policy.try_to_take_window(payload.size())) {
     return false;
   }
+  // Without a gap, no two of those that are kept share an entry of the KeptSends.
+  ORRERY_INVARIANT(confirmed_ <= sent_ && (kept_.empty() || kept_.back().direct.count == sent_));
   kept_.push_back(command);
   kept_.back().direct = {.count = ++sent_, .place = opened_.place, .is_repeat = 1};
   parts_.host.kept_sends(opened_.place).add(kept_.back());

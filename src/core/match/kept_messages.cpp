@@ -64,8 +64,7 @@ void KeptMessages::drop(const Envelope& envelope, Cause cause, std::uint64_t val
 }
 
 void KeptMessages::report_if_drained(const Peer& peer) {
-  if (peer.standing.has_left != 0 && peer.standing.is_rank == 0 && peer.messages == 0)
-    output_.submit(wire::DrainedCommand{.peer = peer.standing.peer});
+  if (peer.is_drained()) output_.submit(wire::DrainedCommand{.peer = peer.standing.peer});
 }
 
 void KeptMessages::publish_bytes() {

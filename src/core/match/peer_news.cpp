@@ -33,6 +33,7 @@ void PeerNews::apply(wire::StandingNotice notice) {
   if (seals(notice)) parts_.output.host.seal(peer);
   if (notice.is_withheld == 0 && notice.loss == Cause::none) settle();
 
+  if (is_quarantined || notice.is_forgotten != 0) write_off_loans(peer);
   const Peer before = parts_.peers[peer];
   if (notice.is_withheld != 0) {
     notice.obstacle = Cause::none;
@@ -79,6 +80,7 @@ void PeerNews::apply(const wire::DiscardNotice& notice) {
            sequence <= notice.last &&
            (envelope.at_sender || notice.which != wire::Discarded::waiting);
   };
+  if (everywhere) parts_.deliveries.write_off(is_meant);
   for_contexts_of(notice.peer, [&](ContextQueues& queues) {
     queues.for_all_messages([&](UnexpectedQueue& queue) {
       if (!everywhere && &queue != queues.set_aside.get()) return;
@@ -94,6 +96,7 @@ void PeerNews::apply(const wire::DiscardNotice& notice) {
 
 void PeerNews::apply(const wire::OrphanNotice& notice) {
   parts_.output.host.seal(notice.peer);
+  write_off_loans(notice.peer);
   set_messages_aside();
   const auto orphan = [&](Envelope& envelope) { parts_.messages.orphan(envelope); };
   for_contexts_of(notice.peer, [&](ContextQueues& queues) {
@@ -119,6 +122,10 @@ reserve::Vector<Context> PeerNews::interrupted_by(const wire::InterruptionNotice
     if (is_broken) broken.push_back(queues.context);
   });
   return broken;
+}
+
+void PeerNews::write_off_loans(wire::PeerId peer) {
+  parts_.deliveries.write_off([&](const Envelope& envelope) { return envelope.source == peer; });
 }
 
 void PeerNews::settle() {

@@ -52,6 +52,7 @@ class PeerNews {
   /// At least those where a receive names one of the peers, or a wildcard has one as a member.
   reserve::Vector<Context> contexts_awaiting(reserve::Vector<wire::PeerId> peers);
   void set_messages_aside();
+  void write_off_loans(wire::PeerId peer);
   bool may_be_held_back(wire::PeerId peer, Context context, const PostedReceive& receive);
   void drop(const ContextQueues& queues, const UnexpectedQueue& queue, const Envelope& envelope,
             Cause cause, std::uint64_t value = 0);

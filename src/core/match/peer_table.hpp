@@ -11,6 +11,10 @@ namespace orrery::core {
 
 struct Peer {
   [[nodiscard]] bool is_quarantined() const { return standing.quarantine != Cause::none; }
+  /// Whether its name is no longer needed here, and so may come to mean another.
+  [[nodiscard]] bool is_drained() const {
+    return standing.has_left != 0 && standing.is_rank == 0 && messages == 0;
+  }
 
   wire::StandingNotice standing;  ///< As the agent has last told it.
   Incarnation incarnation;        ///< Of its messages that are kept, other than orphans.

@@ -3,12 +3,10 @@
 namespace orrery::core {
 
 void Stalls::copied(wire::RequestId request, bool succeeded, ByteView payload) {
-  PendingCopy copy = parts_.deliveries.take_pending(request);
+  const PendingCopy copy = parts_.deliveries.take_pending(request);
   if (copy.claim) return parts_.claims.end_copy(copy, succeeded);
-  if (copy.queues == nullptr) {
-    if (!succeeded) copy.report.cause = Cause::bad_buffer;
-    return parts_.deliveries.conclude(copy.report, copy.envelope);
-  }
+  if (copy.lender != nullptr) return arrivals_.end_loan(copy, succeeded, payload);
+  if (copy.queues == nullptr) return parts_.deliveries.end_copy(copy, succeeded);
   const SharedBytes room = std::exchange(copy.queues->stall->unfilled, nullptr);
   if (room && (!succeeded || copy.queue->marked() == no_index)) copy_bytes(room.get(), payload);
   end(copy, succeeded);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/invariant.hpp"
+
 namespace orrery::core {
 namespace {
 
@@ -93,12 +95,56 @@ Envelope UnexpectedQueue::take(PoolIndex index) {
     view.lists.remove(index, view.shape.hash(envelope.source, envelope.tag));
   if (is_drafting()) remove_from_draft(index);
   if (sequences_) sequences_->remove(envelopes_, index);
+  if (has_gaps()) move_gaps_from(index);
   arrivals_.remove(index);
   if (index == marked_) marked_ = no_index;
   envelopes_[index].at_sender = false;
   envelopes_[index].payload = std::exchange(vacant_, index);
   if (--size_ == 0) start_over();
   return envelope;
+}
+
+void UnexpectedQueue::leave_gap(wire::RequestId receive, PoolIndex index) {
+  index != no_index ? gaps_.push_front({receive, index})
+                    : gaps_.push_back({receive, arrivals_.newest()});
+}
+
+PoolIndex UnexpectedQueue::fill_gap(wire::RequestId receive, const Envelope& envelope,
+                                    Stamp arrived) {
+  const auto gap = gap_of(receive);
+  const PoolIndex after = gap->after;
+  const PoolIndex index = push(envelope, arrived);
+  for (auto later = gaps_.erase(gap); later != gaps_.end(); ++later) {
+    if (later->after == after) later->after = index;
+  }
+  // Each later envelope goes round to the back. It keeps its index, and so its gaps and its mark.
+  reserve::List<Gap> gaps = std::exchange(gaps_, {});
+  const PoolIndex marked = marked_;
+  const auto first_later = [&] { return after == no_index ? oldest() : arrivals_.after(after); };
+  for (PoolIndex next = first_later(); next != index; next = first_later()) {
+    const Stamp stamp = stamps_[next];
+    const PoolIndex again = push(take(next), stamp);
+    ORRERY_INVARIANT(again == next);
+  }
+  gaps_ = std::move(gaps);
+  marked_ = marked;
+  walk_.reset();
+  return index;
+}
+
+reserve::List<UnexpectedQueue::Gap>::iterator UnexpectedQueue::gap_of(wire::RequestId receive) {
+  const auto gap = std::ranges::find(gaps_, receive, &Gap::receive);
+  ORRERY_INVARIANT(gap != gaps_.end());
+  return gap;
+}
+
+[[gnu::noinline]] void UnexpectedQueue::move_gaps_from(PoolIndex index) {
+  for (auto next = gaps_.begin(); next != gaps_.end();) {
+    const auto gap = next++;
+    if (gap->after != index) continue;
+    gap->after = arrivals_.before(index);
+    gaps_.splice(gaps_.end(), gaps_, gap);
+  }
 }
 
 void UnexpectedQueue::prefetch_entry(PoolIndex index) const {
@@ -124,7 +170,9 @@ void UnexpectedQueue::start_over() {
   walked_ = 0;
   if (envelopes_.size() <= envelopes_kept) return;
   const Shape last_shape = last_shape_;
+  reserve::List<Gap> gaps = std::move(gaps_);
   *this = {};
+  gaps_ = std::move(gaps);
   last_shape_ = last_shape;
 }
 

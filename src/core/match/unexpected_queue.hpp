@@ -8,6 +8,7 @@
 #include "core/match/pattern.hpp"
 #include "core/match/sequence_index.hpp"
 #include "core/match/stamp.hpp"
+#include "wire/commands.hpp"
 
 namespace orrery::core {
 
@@ -52,6 +53,14 @@ class UnexpectedQueue {
   /// Whether the pattern accepts any other.
   bool has_unmarked(const Pattern& pattern);
   [[nodiscard]] PoolIndex oldest() const { return arrivals_.oldest(); }
+
+  // A gap keeps the place of a message that a receive has, and may have to give back.
+  /// At the place of that envelope, which is about to be taken, or else behind all.
+  void leave_gap(wire::RequestId receive, PoolIndex index = no_index);
+  void close_gap(wire::RequestId receive) { gaps_.erase(gap_of(receive)); }
+  /// Its time grows with the number of later envelopes.
+  PoolIndex fill_gap(wire::RequestId receive, const Envelope& envelope, Stamp arrived);
+  [[nodiscard]] bool has_gaps() const { return !gaps_.empty(); }
 
   /// Removes the envelopes that are `wanted`, and returns them oldest first.
   template <typename Wanted>
@@ -117,7 +126,13 @@ class UnexpectedQueue {
     Pattern pattern;
     PoolIndex next = no_index;
   };
+  struct Gap {
+    wire::RequestId receive;
+    PoolIndex after = no_index;  ///< `no_index` if it is before all envelopes.
+  };
 
+  reserve::List<Gap>::iterator gap_of(wire::RequestId receive);
+  void move_gaps_from(PoolIndex index);
   std::span<View> views() { return std::span{views_}.first(views_used_); }
   [[nodiscard]] std::span<const View> views() const { return std::span{views_}.first(views_used_); }
   void prefetch_entry(PoolIndex index) const;
@@ -161,6 +176,7 @@ class UnexpectedQueue {
   std::uint64_t searches_ = 0;
   PoolIndex marked_ = no_index;
   Shape last_shape_;
+  reserve::List<Gap> gaps_;                   ///< Those after the same envelope are in their order.
   reserve::Unique<SequenceIndex> sequences_;  ///< From its first use until the queue is empty.
 };
 

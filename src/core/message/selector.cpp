@@ -61,13 +61,15 @@ Choice Selector::choose(SessionId session, wire::Extent buffer, const LinkFacts&
     return {.protocol = Protocol::pull, .collectable = 1};
   }
   const Thresholds thresholds = Thresholds::on(link, profile_);
-  if (load == StreamLoad::idle && fits_stream && buffer.length <= thresholds.idle_eager_limit)
-    return {Protocol::eager};
+  const bool suits_idle_stream = fits_stream && buffer.length <= thresholds.idle_eager_limit;
+  if (load == StreamLoad::idle && suits_idle_stream) return {Protocol::eager};
+  // Whether a send needs its receive must not depend on what else is under way.
+  const std::uint8_t collectable = suits_idle_stream ? wire::EnvelopeFrame::collectable_later : 0;
   if (buffer.length >= thresholds.register_from || pins_.is_registered(session, buffer.address) ||
       was_sent_before(session, buffer)) {
-    return {Protocol::pull};
+    return {.protocol = Protocol::pull, .collectable = collectable};
   }
-  return {.protocol = first_uses_.choose(buffer.length), .timed = true};
+  return {.protocol = first_uses_.choose(buffer.length), .timed = true, .collectable = collectable};
 }
 
 bool Selector::was_sent_before(SessionId session, wire::Extent buffer) {

@@ -3,6 +3,8 @@
 #include <new>
 #include <utility>
 
+#include "base/poison.hpp"
+
 namespace orrery::rank {
 
 std::byte* CopyPool::take(std::size_t length) {
@@ -11,6 +13,7 @@ std::byte* CopyPool::take(std::size_t length) {
   if (block != nullptr) [[likely]] {
     spares_[size_class] = spares_[size_class]->next;
     spare_bytes_ -= block_bytes(size_class);
+    unpoison(block, block_bytes(size_class));
   } else {
     if (spare_bytes_ + used_ + length > budget_ + budget_ / 4) free_spares();
     block = ::operator new(block_bytes(size_class), std::nothrow);
@@ -23,6 +26,7 @@ std::byte* CopyPool::take(std::size_t length) {
 void CopyPool::give_back(ByteSpan block) {
   const std::size_t size_class = class_of(block.size());
   spares_[size_class] = new (block.data()) Spare{spares_[size_class]};
+  poison(block.data() + sizeof(Spare), block_bytes(size_class) - sizeof(Spare));
   spare_bytes_ += block_bytes(size_class);
   used_ -= block.size();
 }

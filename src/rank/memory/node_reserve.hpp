@@ -7,9 +7,12 @@
 #include <memory_resource>
 #include <utility>
 
+#include "base/reserve.hpp"
+
 namespace orrery::rank {
 
 /// Takes from the heap for as long as that gives. Until then the reserve's pages are untouched.
+/// Past its own nodes it takes from the process's reserve, whose end stops the reading of reports.
 template <std::size_t node_bytes>
 class NodeReserve final : public std::pmr::memory_resource {
  public:
@@ -24,14 +27,15 @@ class NodeReserve final : public std::pmr::memory_resource {
 
   void* do_allocate(std::size_t length, std::size_t /*alignment*/) override {
     if (void* memory = ::operator new(length, std::nothrow)) return memory;
-    if (length > sizeof(Block) || (free_ == nullptr && used_ == count_)) throw std::bad_alloc();
+    if (length > sizeof(Block) || (free_ == nullptr && used_ == count_))
+      return reserve::allocate(length);
     return free_ != nullptr ? std::exchange(free_, free_->next) : &blocks_[used_++];
   }
 
-  void do_deallocate(void* memory, std::size_t /*length*/, std::size_t /*alignment*/) override {
+  void do_deallocate(void* memory, std::size_t length, std::size_t /*alignment*/) override {
     auto* block = static_cast<Block*>(memory);
     if (std::less{}(block, blocks_.get()) || !std::less{}(block, blocks_.get() + count_))
-      return ::operator delete(memory);
+      return reserve::deallocate(memory, length);
     block->next = std::exchange(free_, block);
   }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/invariant.hpp"
 #include "wire/commands.hpp"
 #include "wire/frames.hpp"
 
@@ -99,6 +100,7 @@ ByteSpan SendPool::take_chunks(std::size_t length) {
 }
 
 void SendPool::leave_chunk(std::size_t chunk) {
+  ORRERY_INVARIANT(chunk < users_.size() && users_[chunk] > 0);
   if (--users_[chunk] > 0) return;
   --used_chunks_;
   lowest_free_ = std::min(lowest_free_, chunk);

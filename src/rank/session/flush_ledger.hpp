@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "orrery/orrery.hpp"
+#include "rank/api/errors.hpp"
 #include "rank/memory/node_reserve.hpp"
 
 namespace orrery::rank {
@@ -45,13 +45,13 @@ class FlushLedger {
   /// There is no `peer` if its return has been acknowledged since the send.
   void note_loss(std::uint64_t send, const Error& error, Thread sender = Thread::none,
                  std::optional<Peer> peer = Peer{}) {
-    if (sender != Thread::none) owed_.try_emplace(sender, error);
+    if (sender != Thread::none) owed_.try_emplace(sender, copy_of(error));
     if (sender != Thread::none && peer) note_unrecovered(sender, *peer, error);
     for (Flush* flush : under_way_) {
       if (send < flush->count) fail(*flush, error);
     }
-    if (!first_) first_ = {send, error};
-    if (!youngest_ || send > youngest_->send) youngest_ = {send, error};
+    if (!first_) first_ = {send, copy_of(error)};
+    if (!youngest_ || send > youngest_->send) youngest_ = {send, copy_of(error)};
   }
 
   /// The application has acknowledged that peer's return.
@@ -66,7 +66,7 @@ class FlushLedger {
     if (own == owed_.end() || has_missed_a_peer_) return;
     const auto rest = unrecovered_.lower_bound({thread, 0});
     if (rest != unrecovered_.end() && rest->first.first == thread) {
-      own->second = rest->second;
+      own->second = copy_of(rest->second);
     } else {
       owed_.erase(own);
     }
@@ -79,7 +79,10 @@ class FlushLedger {
       std::erase_if(unrecovered_,
                     [&](const auto& loss) { return loss.first.first == flush.thread; });
     if (youngest_ && youngest_->send < flush.count) youngest_.reset();
-    if (first_ && first_->send < flush.count) first_ = youngest_;
+    if (first_ && first_->send < flush.count) {
+      first_.reset();
+      if (youngest_) first_ = {youngest_->send, copy_of(youngest_->error)};
+    }
   }
 
  private:
@@ -91,9 +94,15 @@ class FlushLedger {
     Error error;
   };
 
+  /// Without memory, it lacks the detail.
+  static Error copy_of(const Error& error) {
+    const auto& [operation, cause, peer, matched, detail] = error;
+    return {operation, cause, peer, matched, detail_of(detail)};
+  }
+
   static void fail(Flush& flush, const Error& error) {
     if (flush.loss) return;
-    flush.loss = error;
+    flush.loss = copy_of(error);
     flush.failed.store(true, std::memory_order_release);
   }
 

@@ -1,8 +1,8 @@
 // Gets payloads into their buffers, and passes reports on once that can't put them out of order.
 //
 // An application's thread copies at once, under the session's lock, unless it may meet a slow page.
-// So does the progress thread for a short message, which the matcher can't take back later if its
-// buffer has gone bad. All other payloads are left to that thread, and copied without the lock.
+// So does the progress thread for a short message, since later ones may pass that while its copy
+// is pending. All other payloads are left to that thread, and copied without the lock.
 #pragma once
 
 #include <mutex>

@@ -162,6 +162,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
  private:
   template <typename Step>
   void run_matcher(Step step) {
+    ORRERY_INVARIANT(lock_.is_held());
     has_run_.store(true, std::memory_order_relaxed);
     if (matcher_ && !found_memory_for(step)) [[unlikely]] {
       give_up();

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/invariant.hpp"
 #include "rank/api/errors.hpp"
 #include "rank/session/members.hpp"
 #include "wire/commands.hpp"
@@ -102,6 +103,7 @@ class RequestTable {
   /// Adds some free ones, while there are fewer than `wire::request_limit` in all.
   void grow();
   void give_back(RequestState& request) {
+    ORRERY_INVARIANT(in_use_ > 0 && &request != free_ && request.finished() && !request.listed);
     request.next = std::exchange(free_, &request);
     --in_use_;
   }

@@ -13,6 +13,7 @@ class SessionLock {
   explicit SessionLock(std::atomic<std::uint32_t>& progress_wanted)
       : progress_wanted_(progress_wanted) {}
 
+  [[nodiscard]] bool is_held() const { return lock_.is_held(); }
   bool try_lock() { return lock_.try_lock(); }
   void lock() { lock_.lock(); }
   /// For the progress thread. It has usually taken the holder's core, and a holder that polls has

@@ -20,6 +20,7 @@ inline wire::PeerId source_of(const Intent& intent) {
 }
 
 inline RequestState& Session::begin(const Intent& intent) {
+  ORRERY_INVARIANT(lock_.is_held());
   RequestState& request = requests_.take();
   request.session = this;
   request.pending.store(true, std::memory_order_relaxed);

@@ -125,7 +125,7 @@ void Session::take_peer_report(const wire::PeerReport& report) {
 }
 
 void Session::finish(RequestState& request, Cause cause) {
-  ORRERY_INVARIANT(!request.finished());
+  ORRERY_INVARIANT(lock_.is_held() && !request.finished());
   request.cause = cause;
   if (cause != Cause::none) request.claims = false;
   courier_buffers_.end(request.id, cause, attachment_.couriers);

@@ -19,6 +19,8 @@ class SpinLock {
     }
   }
   void unlock() { held_.store(false, std::memory_order_release); }
+  /// By any thread.
+  [[nodiscard]] bool is_held() const { return held_.load(std::memory_order_relaxed); }
 
  private:
   [[gnu::noinline]] void contend() {

@@ -11,10 +11,14 @@ struct SlowHost final : MatcherHost {
     return Copy::pending;
   }
   void note_tentative(wire::RequestId /*request*/) override {}
-  void complete(const wire::CompletionReport& report) override { causes.push_back(report.cause); }
+  void complete(const wire::CompletionReport& report) override {
+    causes.push_back(report.cause);
+    if (report.cause == Cause::none) tags.push_back(report.tag.value);
+  }
   void submit(ByteView /*command*/) override {}
 
   std::vector<Cause> causes;
+  std::vector<std::uint64_t> tags;
 };
 
 TEST(Stalls, AReceiveFailsIfItsSenderIsLostAndForgottenDuringItsCopy) {
@@ -34,6 +38,36 @@ TEST(Stalls, AReceiveFailsIfItsSenderIsLostAndForgottenDuringItsCopy) {
   matcher.apply(bytes_of(wire::StandingNotice{.peer = sender, .is_forgotten = 1}));
   matcher.copied({}, true, payload);
   EXPECT_TRUE(host.causes == std::vector{Cause::peer_unreachable});
+}
+
+TEST(Stalls, ShortMessagesWhoseCopiesFailGoBackToTheirPlaces) {
+  constexpr wire::PeerId sender{{1}, {0}};
+  const std::array<std::byte, 1> payload{};
+  SlowHost host;
+  wire::MatcherStatus status{};
+  Matcher matcher(host, status, mebibyte);
+  matcher.apply(bytes_of(wire::NewsNotice{}));
+  const auto receive = [&](std::uint32_t tag, std::uint64_t ignore) {
+    matcher.execute(wire::ReceiveCommand{.request = {tag},
+                                         .source = sender,
+                                         .tag = {tag},
+                                         .ignore = ignore,
+                                         .buffer = {page_bytes, 1}});
+  };
+  for (const std::uint32_t tag : {1, 5, 8}) receive(tag, 0);
+  const std::vector<std::uint64_t> tags{1, 2, 3, 4, 5, 6, 7, 8};
+  for (const std::uint64_t tag : tags)
+    matcher.arrive({.ticket = {.source = sender}, .tag = {tag}, .length = 1}, payload);
+  for (const std::uint32_t tag : {6, 4, 3}) receive(tag, 0);
+  for (const std::uint32_t tag : {1, 5, 8, 6, 4, 3}) matcher.copied({tag}, false, payload);
+  EXPECT_TRUE(host.causes == std::vector(6, Cause::bad_buffer));
+  ASSERT_EQ(matcher.contexts().at({}).unexpected.size(), tags.size());
+
+  for (std::size_t count = 0; count < tags.size(); ++count) {
+    receive(0, UINT64_MAX);
+    matcher.copied({}, true, payload);
+  }
+  EXPECT_EQ(host.tags, tags);
 }
 
 TEST(Stalls, AReaderThatHasStoppedLeavesNoProbeOrCancelWaitingForANotice) {

@@ -7,7 +7,6 @@
 # Promise: docs/flow-control.md: a payload that finds no room in the control stream is fetched "with or without a receive". docs/contract.md 4: a pause of
 #   up to 2 s is harmless. But docs/api.md allows it: a send "of over 64 KB may wait for its receive".
 # Cause: Selector::choose in src/core/message/selector.cpp proposes eager above 64 KB only for StreamLoad::idle, and its fallbacks are not `collectable`.
-# Fix: Make a message collectable if it would have been eager on an idle stream. Not tried.
 # Seen: 2 of 2 runs, on 1eade504 in 1 of 1, and the control in 0 of 1.
 #   With CONTROL=1 there is no pause.
 . "$(dirname "$0")/../../lib.sh"
