@@ -15,7 +15,7 @@ held "it was right"
 CRASH, HANG = "kill -SEGV $$", "exec sleep 600"
 
 
-def run_all(launcher, case=USUAL_CASE, is_open=False, options=()):
+def run_all(launcher, case=USUAL_CASE, is_open=False, preset="release", options=()):
     """The status, and the closing line."""
     with tempfile.TemporaryDirectory() as name:
         cases, checkout = pathlib.Path(name, "project/tests/cases"), pathlib.Path(name, "checkout")
@@ -25,12 +25,12 @@ def run_all(launcher, case=USUAL_CASE, is_open=False, options=()):
         (cases / "area/name/run.sh").write_text('. "$(dirname "$0")/../../lib.sh"\n' + case)
         if is_open:
             (cases / "area/name/open").touch()
-        command = checkout / "build/release/bin/orrery"
+        command = checkout / "build" / preset / "bin/orrery"
         command.parent.mkdir(parents=True)
         command.write_text(f"#!/bin/sh\n{launcher}\n")
         command.chmod(0o755)
         limit = ["--seconds", "1"] if launcher == HANG else []
-        ran = subprocess.run(["env", f"TMPDIR={name}", sys.executable, cases / "run-all", checkout, *limit, *options],
+        ran = subprocess.run(["env", f"TMPDIR={name}", sys.executable, cases / "run-all", checkout, "--preset", preset, *limit, *options],
                              capture_output=True, text=True)
         return ran.returncode, ran.stdout.splitlines()[-1]
 
@@ -55,8 +55,8 @@ class RunAll(unittest.TestCase):
 
     def test_a_report_of_a_sanitizer_fails_a_case_that_has_held(self):
         reports = 'path=${ASAN_OPTIONS#log_path=}; echo "SUMMARY: AddressSanitizer: planted" > "${path%%:*}.1"; echo right'
-        self.assertEqual(run_all(reports), FAILED)
-        self.assertEqual(run_all(reports, options=["--only-reports"]), FAILED)
+        self.assertEqual(run_all(reports, preset="address"), FAILED)
+        self.assertEqual(run_all(reports, preset="address", options=["--only-reports"]), FAILED)
 
     def test_a_lack_of_reports_does_not_pass_where_nothing_has_run(self):
         self.assertEqual(run_all("echo right", options=["--only-reports"]), PASSED)
