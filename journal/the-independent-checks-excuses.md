@@ -7,10 +7,10 @@ Another model held each against the documents, without reading the product's sou
 
 | Report | What holds now |
 |---|---|
-| *Error without cause*, seed 9501001 | A wildcard may get `peer_returned` if a failed leaver's successor has sent it a fitting message, and the event was unacknowledged 3 s after the leaver's end. With one rank made to acknowledge 4 s late, a real run gave 365 reports by the old rule and none by the new. Why the rank of 9501001 read its event so late is still not known. |
+| *Error without cause*, seed 9501001 | A wildcard may get `peer_returned` if a failed leaver's successor has sent it a fitting message, and the event was given, and unacknowledged 3 s after the successor's join. With one rank made to acknowledge 4 s late, a real run gave 365 reports by the old rule and none by a first form of the new, which counted from the leaver's end. The review of the change, by a model, found that too loose, and the stricter form has only been tried on made-up records. Why the rank of 9501001 read its event so late is still not known. |
 | *A successor came with no loss or leave before it*, seed 9501011 | To the survivor of an agent, a neighbour that had left when it attached is a leaver under any incarnation. The rule also demands the `lost` that api.md promises if the successor comes before the survivor has acknowledged its own loss, which it had not. That seed did not repeat the report, so only the made-up record shows this. |
 | *A group did not grow by a live address* `[its agent had been replaced]` | Such an address is not live, so `peer_died` is right, and no other cause. A fault must have hit the whole machine after the address was made. The note had also fitted the first address of the new agent. |
-| *A collective hangs*, seeds 6100048 and 12700210 | The rule is unchanged. The workload could let a successor into a round whose other members had read its predecessor's address, and these give up when `add` refuses that. A process now stays out of a group of addresses whose round is older than its own address. **The cause is still only inferred:** with the window widened to 40 ms, 49 kills gave no hang, with this change or without it. So another such report must be taken for a bug. |
+| *A collective hangs*, seeds 6100048 and 12700210 | The rule is unchanged. The workload could let a successor into a round whose other members had read its predecessor's address, and these give up when `add` refuses that. Keeping a process out of a round that is older than its address was tried, and the review of the change, by a model, refused it. **The cause is still only inferred:** with the window widened to 40 ms, 49 kills gave no hang, with this change or without it. So another such report must be taken for a bug. |
 
 ## The excuses
 

@@ -416,7 +416,7 @@ class RankRules(RequestRules, Timeline):
 
     def ignored_a_successor(self, op):
         """Whether a message of a failed leaver's successor can have waited for that wildcard, with its event unacknowledged for 3 s.
-        The record doesn't say when the event was ready, so those run from the leaver's last sign of life."""
+        The record doesn't say when the event was ready, so those run from the successor's join."""
         left = max(
             (x for x in self.of[LEFT] if x.rank == op.source and x.post + 3 * S < op.done),
             key=lambda x: x.post,
@@ -434,7 +434,9 @@ class RankRules(RequestRules, Timeline):
         ]
         until = min([op.done] + acks)
         return any(
-            (s.rank, s.peer, s.context) == (op.source, op.rank, op.context)
+            any(e.tag == RESTARTED and e.theirs == s.mine for e in self.told[op.life, op.source])
+            and self.born.get(s.mine, s).post + 3 * S < op.done
+            and (s.rank, s.peer, s.context) == (op.source, op.rank, op.context)
             and s.life > left.life
             and op.tag in (-1, s.tag)
             and max(ended + 3 * S, s.post, op.post) < until

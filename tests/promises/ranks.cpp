@@ -509,8 +509,7 @@ class Player {
           const u64 mine = job.incarnation().value;
           const u64 first = start % 3 ? 0 : 1 + start / 3 % members.size();
           Growing growing = make_group(Context(100 + number), members, first);
-          // In a round that is older than this address, others may have read its predecessor's.
-          if (!growing.made || (first && published_at > round.opened)) return;
+          if (!growing.made) return;
           // A twin has the same context and members in another order, and plays at the same time.
           std::vector<Rank> turned = members;
           std::ranges::rotate(turned, turned.begin() + 1);
@@ -693,10 +692,8 @@ class Player {
     entry.previous = board.rank[self].exposure, entry.life = life;
     entry.address = job.address().bytes;
     last_write = 0, write_version();
-    published_at = INT64_MAX;
     if (seated(board))
       board.rank[self].agent = statistics->agent_process, board.rank[self].exposure = exposure;
-    published_at = now();
     note(Born, self).mine = current;
   }
 
@@ -1133,7 +1130,6 @@ class Player {
   std::mutex watch_mutex;
   std::vector<Record*> blocked;
   std::atomic<u64> count = 0;
-  std::atomic<i64> published_at = 0;  // By then, the board had this process's latest address.
   std::atomic<i64> leaving = 0,
                    troubled = 0;  // `troubled`: the ranks whose return is not acknowledged yet.
   u64 incarnation = 0, exposure = 0, version = 0;
