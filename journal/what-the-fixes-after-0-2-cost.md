@@ -28,3 +28,15 @@ The step may have become 1% slower: it was so in each pair of the quiet series. 
 - An agent that is denied cross-memory calls makes [under half as many atomics](bugs/memory/writes-pass-mprotect-without-cross-memory.md).
 - After a crash, a collective's error [may come 450 ms later](bugs/collectives/exit-after-a-barrier-fails-it-at-the-others.md).
 - The wire's version is new, and [the changelog](../CHANGELOG.md) has the upgrade steps.
+
+## The fixes of hangs and errors
+
+The same method, with four runs each, on a build with nearly all of those fixes. The host held cores back for 5 to 24 s in three of the eight runs.
+By a mistake in collecting the output, only each run's first step was kept, so the step's median is not known.
+
+| | 1eade504 | With the fixes |
+|---|---|---|
+| The first full step, ms | 541 (522-567) | 530 (513-565) |
+| `send`, us one way | 9.9 (8.1-11.9) | 10.1 (9.9-11.8) |
+| Barrier, us | 42.2 (33.1-44.4) | 40.3 (33.0-50.9) |
+| Allreduce of 8 B, us | 41.5 (34.8-47.5) | 40.1 (35.2-54.4) |

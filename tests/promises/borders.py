@@ -4,11 +4,11 @@ import sys
 from typing import Any
 
 sys.dont_write_bytecode = True
-from endpoint_rules import EndpointRules
-from mpi_rules import MpiRules
-from rank_rules import RankRules
-from record import ACK, BORN, CAUSE, COLLECTIVE, DROPPED, ENDED, EVENT, FAILED_LEAVES, GROWN, LEFT
-from record import LOST, READ, RECEIVE, RESTARTED, S, SEND, Op
+from endpoint_rules import EndpointRules  # noqa: E402
+from mpi_rules import MpiRules  # noqa: E402
+from rank_rules import RankRules  # noqa: E402
+from record import ACK, BORN, CAUSE, COLLECTIVE, DROPPED, ENDED, EVENT, FAILED_LEAVES, GROWN, LEFT  # noqa: E402
+from record import LOST, READ, RECEIVE, RESTARTED, S, SEND, Op  # noqa: E402
 
 Fields = dict[str, Any]
 
