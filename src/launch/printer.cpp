@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <climits>
 #include <condition_variable>
 #include <deque>
 
@@ -47,6 +48,14 @@ int write_whole(int target, std::string_view bytes) {
   return 0;
 }
 
+/// As many whole lines as a pipe takes in one piece, or else the first line.
+std::string_view first_piece(std::string_view bytes, std::string_view ends) {
+  if (bytes.size() <= PIPE_BUF) return bytes;
+  std::size_t last = bytes.find_last_of(ends, PIPE_BUF - 1);
+  if (last == std::string_view::npos) last = bytes.find_first_of(ends);
+  return last == std::string_view::npos ? bytes : bytes.substr(0, last + 1);
+}
+
 }  // namespace
 
 void share_lines() {
@@ -63,11 +72,22 @@ int print(const Text& text) {
   if (text.bytes.empty()) return 0;
   const std::size_t file = file_of(text.target);
   const ProcessLock turn = ProcessLock::at_writing(file);
-  const bool ends_line = line_ends(text.target).find(text.bytes.back()) != std::string_view::npos;
-  const std::uint64_t previous = (*open_lines)[file].exchange(amid_writing);
-  if (previous != 0 && previous != text.author) write_whole(text.target, "\n");
-  const int error = write_whole(text.target, text.bytes);
-  (*open_lines)[file] = ends_line ? 0 : text.author;
+  const std::string_view ends = line_ends(text.target);
+  std::atomic<std::uint64_t>& open_line = (*open_lines)[file];
+  int error = 0;
+  // This process may be stopped amid any write, and lose its turn. Pieces keep lines whole then.
+  for (std::string_view rest = text.bytes; !rest.empty() && error == 0;) {
+    const std::string_view piece = first_piece(rest, ends);
+    rest.remove_prefix(piece.size());
+    if (open_line != 0 && open_line != text.author) write_whole(text.target, "\n");
+    open_line = piece.size() > PIPE_BUF ? amid_writing : 0;
+    error = write_whole(text.target, piece);
+    if (ends.find(piece.back()) == std::string_view::npos) {
+      open_line = text.author;
+    } else if (piece.size() > PIPE_BUF) {
+      open_line = 0;
+    }
+  }
   return error;
 }
 

@@ -6,6 +6,8 @@
 
 **Cause.** The others take its turn at writing after 3 s, or they would block for good. Once continued, it writes the rest of its text amid theirs.
 
-**Fix.** None yet. It is the price of [the fix for a hang](frozen-machine-blocks-the-output-of-the-others.md). Having the coordinator print for all machines would end both.
+**Fix.** A text is written in pieces of whole lines, each of at most 4 KB, which a pipe takes whole or not at all. A longer line can [still be torn](long-freeze-of-a-machine-tears-long-lines.md).
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** One write for each 4 KB of output, where there was one for each 64 KB.
+
+**Test.** The case of this name.

@@ -1,4 +1,4 @@
-"""usage: case.py ORRERY PAUSES SECONDS. Prints the job's status, and how many lines were not whole."""
+"""usage: case.py ORRERY PAUSES SECONDS [LINE_BYTES]. Prints the job's status, and how many lines were not whole."""
 
 import os
 import signal
@@ -8,7 +8,7 @@ import threading
 import time
 from pathlib import Path
 
-LINE = b"<" + b"x" * 998 + b">"
+LINE = b"<" + b"x" * (int((sys.argv[4:] or [1000])[0]) - 2) + b">"
 
 
 def machines_under(process):
@@ -29,7 +29,7 @@ def read_slowly():
 
 
 command = [sys.argv[1], "run", "--machines", "4", "--ranks-per-machine", "1", "--"]
-command += ["sh", "-c", 'yes "$0" | head -n 6000', LINE]
+command += ["sh", "-c", f'yes "$0" | head -n {6_000_000 // len(LINE)}', LINE]
 job = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
 pieces = []
 reader = threading.Thread(target=read_slowly)
