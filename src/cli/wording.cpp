@@ -26,6 +26,13 @@ Label mpi_label(Tag tag, std::uint64_t ignore) {
   return label;
 }
 
+const char* name_of_window_wait(Tag tag) {
+  using enum wire::WindowWait;
+  if (tag == tag_of(fence)) return "of a fence";
+  if (tag == tag_of(post)) return "of MPI_Win_post";
+  return tag == tag_of(complete) ? "of MPI_Win_complete" : "of a lock's release";
+}
+
 std::string name_of_context(Context context) {
   if (!wire::is_of_mpi(context)) return fmt::format("context {}", context.value);
   if (const auto number = wire::communicator_of_collectives(context))
@@ -38,6 +45,7 @@ std::string name_of_context(Context context) {
 
 Label Label::of(Context context, Tag tag, std::uint64_t ignore) {
   if (wire::is_of_mpi(context)) return mpi_label(tag, ignore);
+  if (context == wire::fabric_notice_context) return {"a window", name_of_window_wait(tag), true};
   Label label{name_of_context({context.value & ~wire::private_contexts}),
               std::to_string(tag.value)};
   if (context.value >= wire::private_contexts) {

@@ -29,4 +29,10 @@ inline constexpr Context fabric_untagged_context{0x7fab0002};
 /// Where it and MPI keep a receive posted for ever, which is nothing that a program waits for.
 inline constexpr Context fabric_notice_context{0x7fab0003};
 
+/// A long wait at one of MPI's windows shows as a probe there, for a tag that no message has.
+enum class WindowWait : std::uint8_t { fence, post, complete, lock };
+constexpr Tag tag_of(WindowWait wait) {
+  return {(std::uint64_t{1} << 63) + static_cast<std::uint64_t>(wait)};
+}
+
 }  // namespace orrery::wire

@@ -21,7 +21,8 @@ struct TraceHeader {
 };
 
 enum class Milestone : std::uint8_t {
-  attached,   ///< `incarnation` is the endpoint's own, and `rank` its owner's.
+  attached,   ///< `incarnation` is the endpoint's own, `rank` its owner's, and `request` the
+              ///< process.
   posted,     ///< `protocol` is the application's wish.
   sent,       ///< The request has left. `protocol` is the proposal.
   parked,     ///< The peer has the request, and has left the bytes here.
@@ -31,8 +32,8 @@ enum class Milestone : std::uint8_t {
   completed,  ///< `protocol` is the one that carried the bytes.
   cut_short,  ///< The agent has stopped recording.
   quiet,      ///< Nothing has happened for a while, so what was unfinished still is.
-  step,       ///< The application has marked the end of a step, or the start of the first.
-  waited,     ///< One of its waits has ended, after `length` nanoseconds.
+  step,       ///< The thread in `request` has marked the end of a step, or the start of the first.
+  waited,     ///< Such a thread's wait has ended after `length` nanoseconds, perhaps `timed_out`.
 };
 
 struct TraceEvent {

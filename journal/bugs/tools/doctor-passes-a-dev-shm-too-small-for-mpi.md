@@ -4,8 +4,10 @@
 
 **Found by.** The independent test of stress and long jobs, by a model.
 
-**Likely cause.** src/cli/doctor/checks.cpp wants 4 MB for each rank, and nothing for a machine. But the store of each machine's PMIx server takes about 8 MB.
+**Cause.** src/cli/doctor/checks.cpp wants 4 MB for each rank, and nothing for a machine. But the store of each machine's PMIx server takes about 8 MB.
 
-**Fix.** None has been tried. The finder's idea: Count that, and have the launcher say so. Or give the servers `PMIX_MCA_gds=hash` where /dev/shm is short.
+**Fix.** The doctor also wants 9 MB for each machine on the host. It warns, and doesn't fail, as it can't know whether the program uses MPI.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** None.
+
+**Test.** The case of this name.

@@ -4,8 +4,10 @@
 
 **Found by.** The independent test of the operator's tools, by a model.
 
-**Likely cause.** A guess: src/mpi/osc waits for fences and locks on its own state, with no request posted that names the peer, and find_stragglers (src/cli/status/diagnosis.cpp) takes any awaited rank with no operations for one that computes.
+**Cause.** A window waits on its own state, with no request that names the peer, and `find_stragglers` takes an awaited rank with no operations for one that computes.
 
-**Fix.** None has been tried. The finder's idea: Show a window's blocking waits to the agent, with the awaited rank. Probably also MPI_Win_start, MPI_Win_wait and MPI_Win_free.
+**Fix.** A fence, `MPI_Win_free`, `MPI_Win_start`, `MPI_Win_wait` or a lock that has waited for 128 turns posts a probe that no message matches, and `orrery status` lists that. It names the awaited member. A lock names any rank, since naming its target would blame that for what a third rank holds.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** One probe for a wait of over about 0.1 s.
+
+**Test.** The case of this name.

@@ -4,8 +4,10 @@
 
 **Found by.** The independent test of the operator's tools, by a model.
 
-**Likely cause.** src/mpi/pml/probes.cpp, look_until_found, posts a new probe for each turn of 1 ms, so is_old (src/cli/status/diagnosis.cpp) never holds.
+**Cause.** src/mpi/pml/probes.cpp, look_until_found, posts a new probe for each turn of 1 ms, so is_old (src/cli/status/diagnosis.cpp) never holds.
 
-**Fix.** None has been tried. The finder's idea: Keep one start_probe request for the whole call, and wait for it in turns. Stragglers and standstills behind such a rank are missed too.
+**Fix.** A blocking probe keeps one request through all its turns.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** None: it posts fewer requests than before.
+
+**Test.** The case of this name.

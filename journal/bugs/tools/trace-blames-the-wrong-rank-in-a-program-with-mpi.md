@@ -4,8 +4,10 @@
 
 **Found by.** The independent test of a user's particle code, by a model.
 
-**Likely cause.** Walk::go_back (src/cli/trace/critical_path.cpp) reads only the waits of the endpoint that made the mark. MPI has an endpoint of its own.
+**Cause.** Walk::go_back (src/cli/trace/critical_path.cpp) reads only the waits of the endpoint that made the mark. MPI has an endpoint of its own.
 
-**Fix.** None has been tried. The finder's idea: Walk by process, over the waits of all its endpoints. Waits on a window's endpoint, or on one from Endpoint::open, would be missed in the same way.
+**Fix.** The trace has each endpoint's process, and the path follows a process's waits at all its endpoints. MPI waits in turns of 1 to 100 ms, so a wait that has timed out is joined with the next if that begins within 0.2 ms. Otherwise all turns but the last would be "other wait".
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** The wire's version rises, as trace files have new fields. A wait in a traced job makes one more system call.
+
+**Test.** The case of this name, and `WaitsOfAProcess`.

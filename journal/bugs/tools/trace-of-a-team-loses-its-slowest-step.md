@@ -4,8 +4,10 @@
 
 **Found by.** The independent test of a user's particle code, by a model.
 
-**Likely cause.** find_boundaries (src/cli/trace/critical_path.cpp) lays the n-th marks of all endpoints over each other, and cuts them to the shortest list. Each generation has new endpoints. A spare's taking over, or the readmission of a stopped rank, makes a generation too.
+**Cause.** find_boundaries (src/cli/trace/critical_path.cpp) lays the n-th marks of all endpoints over each other, and cuts them to the shortest list. Each generation has new endpoints. A spare's taking over, or the readmission of a stopped rank, makes a generation too.
 
-**Fix.** None has been tried. The finder's idea: Find the steps of each generation by itself, and report them one after another.
+**Fix.** `find_series` parts the marking endpoints by time: one whose first mark comes after most of a series have made their last begins the next. Asking that of all would let one stopped rank's late mark merge two generations. Joining each process's marks into one list would shift them where ranks were revoked in different steps.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** None.
+
+**Test.** The case of this name, and `CriticalPath.EachGenerationHasItsOwnSteps…`.

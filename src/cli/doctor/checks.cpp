@@ -26,7 +26,9 @@ constexpr std::uint64_t tasks_per_job = 4;
 /// The user's other processes count against the limit too.
 constexpr std::uint64_t tasks_to_spare = 1000;
 constexpr std::uint64_t pipe_pages_per_courier = 2 * ipc::CourierLine::pipe_bytes / page_bytes;
-/// For the PMIx server's files, and Open MPI's windows between ranks of one machine.
+/// For the store of a machine's PMIx server.
+constexpr std::uint64_t shm_bytes_per_machine = 9 * mebibyte;
+/// For Open MPI's messages and windows between ranks of one machine.
 constexpr std::uint64_t shm_bytes_per_rank = 4 * mebibyte;
 
 int machines_here(const JobShape& job) {
@@ -153,7 +155,8 @@ Diagnosis check_shared_memory(const HostFacts& host, const JobShape& job) {
   if (!host.shared_memory) {
     return {subject, broken, host.shared_memory.error(), "Lift `ulimit -v` and `ulimit -f`."};
   }
-  const std::uint64_t wanted = shm_bytes_per_rank * ranks_here(job);
+  const std::uint64_t wanted =
+      shm_bytes_per_machine * machines_here(job) + shm_bytes_per_rank * ranks_here(job);
   const std::string finding = fmt::format("queues and arenas can be made; /dev/shm has {} free",
                                           format_bytes(host.shm_free_bytes));
   if (host.shm_free_bytes >= wanted) return {subject, good, finding};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "cli/trace/step_marks.hpp"
+
 namespace orrery::cli {
 namespace {
 
@@ -28,19 +30,19 @@ struct LateReceive {
   const Transfer* receive = nullptr;
   std::int64_t awaited_since = 0;
 };
-/// One endpoint's, by the time of the post.
+/// One process's, by the time of the post.
 using LateReceives = std::map<std::int64_t, LateReceive>;
 
-std::map<Incarnation, LateReceives> find_late_receives(const Recording& recording) {
-  std::map<Incarnation, LateReceives> late;
-  for (const auto& [owner, endpoint] : recording.endpoints) {
-    late.try_emplace(owner);
-    for (const TracedWait& wait : endpoint.waits) {
+std::vector<LateReceives> find_late_receives(const Recording& recording) {
+  std::vector<LateReceives> late(recording.waits.size());
+  for (const std::vector<TracedWait>& waits : recording.waits) {
+    for (const TracedWait& wait : waits) {
       if (!wait.transfer) continue;
       const Transfer* partner = awaited_partner(recording, recording.transfers[*wait.transfer]);
       if (partner != nullptr && partner->posted.activity == wire::Activity::receive &&
           partner->posted.time > wait.start) {
-        late[partner->owner][partner->posted.time] = {partner, wait.start};
+        late[recording.endpoints.at(partner->owner).process][partner->posted.time] = {partner,
+                                                                                      wait.start};
       }
     }
   }
@@ -50,7 +52,7 @@ std::map<Incarnation, LateReceives> find_late_receives(const Recording& recordin
 /// Walks from the end of one step back to its start.
 class Walk {
  public:
-  Walk(const Recording& recording, const std::map<Incarnation, LateReceives>& late_receives,
+  Walk(const Recording& recording, const std::vector<LateReceives>& late_receives,
        std::int64_t start, Point end)
       : recording_(recording), late_receives_(late_receives), start_(start), here_(end) {}
 
@@ -71,7 +73,7 @@ class Walk {
 
   /// Passes one stretch of compute, and the wait before it.
   void go_back() {
-    const std::vector<TracedWait>& waits = recording_.endpoints.at(here_.owner).waits;
+    const std::vector<TracedWait>& waits = recording_.waits[process()];
     const auto next = std::ranges::lower_bound(waits, here_.time, {}, &TracedWait::start);
     if (next == waits.begin()) return pass_compute(start_);
     pass_compute(next[-1].end);
@@ -80,7 +82,7 @@ class Walk {
 
   void pass_compute(std::int64_t since) {
     since = std::max(since, start_);
-    const LateReceives& late = late_receives_.at(here_.owner);
+    const LateReceives& late = late_receives_[process()];
     // The next receive may be late already, though it is posted only after this stretch.
     auto next = late.upper_bound(here_.time);
     if (next != late.end()) ++next;
@@ -125,6 +127,8 @@ class Walk {
     return predecessor != nullptr && predecessor->completed >= wait.start ? predecessor : nullptr;
   }
 
+  [[nodiscard]] std::size_t process() const { return recording_.endpoints.at(here_.owner).process; }
+
   [[nodiscard]] const Transfer* find(std::optional<std::size_t> index) const {
     return index ? &recording_.transfers[*index] : nullptr;
   }
@@ -142,7 +146,7 @@ class Walk {
   }
 
   const Recording& recording_;
-  const std::map<Incarnation, LateReceives>& late_receives_;
+  const std::vector<LateReceives>& late_receives_;
   std::int64_t start_;
   Point here_;
   const Transfer* post_ = nullptr;  ///< The path came to this rank by waiting for that post.
@@ -151,10 +155,10 @@ class Walk {
 };
 
 /// For each mark in turn, the endpoint that made it last.
-std::vector<Point> find_boundaries(const Recording& recording) {
+std::vector<Point> find_boundaries(const Recording& recording, const Series& series) {
   std::vector<Point> boundaries;
-  for (const auto& [owner, endpoint] : recording.endpoints) {
-    if (endpoint.marks.empty()) continue;
+  for (const Incarnation owner : series) {
+    const TracedEndpoint& endpoint = recording.endpoints.at(owner);
     if (boundaries.empty() || endpoint.marks.size() < boundaries.size())
       boundaries.resize(endpoint.marks.size());
     for (std::size_t mark = 0; mark < boundaries.size(); ++mark) {
@@ -168,14 +172,16 @@ std::vector<Point> find_boundaries(const Recording& recording) {
 }  // namespace
 
 std::vector<Step> find_steps(const Recording& recording) {
-  const std::vector<Point> boundaries = find_boundaries(recording);
   const auto late_receives = find_late_receives(recording);
   std::vector<Step> steps;
-  for (std::size_t number = 1; number < boundaries.size(); ++number) {
-    const std::int64_t start = boundaries[number - 1].time;
-    const Point end = boundaries[number];
-    steps.push_back(
-        {number, end.time - start, Walk(recording, late_receives, start, end).delays()});
+  for (const Series& series : find_series(recording)) {
+    const std::vector<Point> boundaries = find_boundaries(recording, series);
+    for (std::size_t mark = 1; mark < boundaries.size(); ++mark) {
+      const std::int64_t start = boundaries[mark - 1].time;
+      const Point end = boundaries[mark];
+      steps.push_back({steps.size() + 1, end.time - start,
+                       Walk(recording, late_receives, start, end).delays()});
+    }
   }
   return steps;
 }

@@ -31,7 +31,7 @@ struct Step {
   std::vector<Delay> delays;  ///< Longest first. Their lengths add up to the step's.
 };
 
-/// Only steps that every marking endpoint has ended are found. They point into the recording.
+/// Only steps that a whole series of endpoints has ended are found. They point into the recording.
 std::vector<Step> find_steps(const Recording& recording);
 
 }  // namespace orrery::cli

@@ -22,12 +22,19 @@ bool read_into(std::ifstream& file, ByteSpan bytes) {
 /// By job and place. An MPI rank's place is in no table, and only its own machine's file has it.
 using Ranks = std::map<std::pair<std::uint64_t, wire::PeerId>, Rank>;
 
+/// A process has the same place under each of its machine's agents.
+struct Processes {
+  /// By job, machine and process id.
+  std::map<std::tuple<std::uint64_t, wire::MachineId, std::uint32_t>, std::size_t> places;
+  std::map<std::size_t, std::map<std::uint32_t, TracedThread>> threads;  ///< By place and id.
+};
+
 /// Follows one agent's events.
 class FileReader {
  public:
   FileReader(Recording& recording, const wire::TraceHeader& header, const wire::JobTable& table,
-             Ranks& ranks)
-      : recording_(recording), header_(header), ranks_(ranks) {
+             Ranks& ranks, Processes& processes)
+      : recording_(recording), header_(header), ranks_(ranks), processes_(processes) {
     for (Rank rank; rank.value < std::ssize(table.ranks); ++rank.value) {
       ranks_[{header.agent_id.job, table.ranks[rank.value]}] = rank;
     }
@@ -57,11 +64,17 @@ class FileReader {
  private:
   void attach(const wire::TraceEvent& event) {
     const wire::AgentId& agent_id = header_.agent_id;
-    const Rank rank = ranks_.try_emplace({agent_id.job, {agent_id.machine, event.slot}}, event.rank)
-                          .first->second;
+    const wire::PeerId place{agent_id.machine, event.slot};
+    // A place outside the table may pass from one rank to another.
+    const Rank first = ranks_.try_emplace({agent_id.job, place}, event.rank).first->second;
+    const auto process = processes_.places.try_emplace(
+        {agent_id.job, place.machine, event.request.value}, processes_.places.size());
     abandon_transfers(event.slot, event.time);
     owners_[event.slot] = event.incarnation;
-    recording_.endpoints[event.incarnation] = {rank, agent_id.job, {agent_id.machine, event.slot}};
+    recording_.endpoints[event.incarnation] = {.rank = event.rank != no_rank ? event.rank : first,
+                                               .job = agent_id.job,
+                                               .place = place,
+                                               .process = process.first->second};
   }
 
   /// The slot's next owner uses the same numbers for its requests.
@@ -74,13 +87,19 @@ class FileReader {
   void follow_application(const wire::TraceEvent& event) {
     if (!owners_.contains(event.slot)) return;
     TracedEndpoint& endpoint = recording_.endpoints[owners_[event.slot]];
-    if (event.milestone == Milestone::step) return endpoint.marks.push_back(event.time);
+    TracedThread& thread = processes_.threads[endpoint.process][event.request.value];
+    if (event.milestone == Milestone::step) {
+      thread.marks_steps = true;
+      return endpoint.marks.push_back(event.time);
+    }
     const auto length =
         static_cast<std::int64_t>(std::min<std::uint64_t>(event.length, event.time));
-    TracedWait wait{.start = event.time - length, .end = event.time};
+    TracedWait wait{.start = event.time - length,
+                    .end = event.time,
+                    .has_timed_out = event.cause == Cause::timed_out};
     const auto last = last_completed_[owners_[event.slot]];
     if (last && recording_.transfers[*last].completed >= wait.start) wait.transfer = last;
-    endpoint.waits.push_back(wait);
+    thread.waits.push_back(wait);
   }
 
   void cut_short(const wire::TraceEvent& event) {
@@ -148,6 +167,7 @@ class FileReader {
   Recording& recording_;
   const wire::TraceHeader& header_;
   Ranks& ranks_;
+  Processes& processes_;
   std::map<wire::Slot, Incarnation> owners_;
   std::map<Incarnation, std::optional<std::size_t>> last_completed_;
   std::map<std::pair<wire::Slot, wire::RequestId>, std::size_t> open_;
@@ -161,7 +181,8 @@ std::optional<wire::TraceHeader> read_header(std::ifstream& file) {
   return read_into(file, writable_bytes_of(header)) ? std::optional{header} : std::nullopt;
 }
 
-Outcome<> read_file(const std::filesystem::path& path, Recording& recording, Ranks& ranks) {
+Outcome<> read_file(const std::filesystem::path& path, Recording& recording, Ranks& ranks,
+                    Processes& processes) {
   std::ifstream file(path, std::ios::binary);
   const auto header = read_header(file);
   if (!header || header->wire_version != wire::version || header->table_bytes > table_limit) {
@@ -170,7 +191,7 @@ Outcome<> read_file(const std::filesystem::path& path, Recording& recording, Ran
   std::vector<std::byte> encoded(header->table_bytes);
   if (!read_into(file, encoded)) return {};
   return wire::JobTable::decode(encoded).map([&](const wire::JobTable& table) {
-    FileReader reader(recording, *header, table, ranks);
+    FileReader reader(recording, *header, table, ranks, processes);
     for (wire::TraceEvent event; read_into(file, writable_bytes_of(event));) reader.take(event);
   });
 }
@@ -244,21 +265,24 @@ Outcome<Recording> Recording::read(const std::filesystem::path& folder,
 
   Recording recording;
   Ranks ranks;
+  Processes processes;
   for (const auto& [path, header] : files) {
     if (before && header.agent_id.job != latest->agent_id.job) continue;
-    if (const auto read = read_file(path, recording, ranks); !read)
+    if (const auto read = read_file(path, recording, ranks, processes); !read)
       return tl::unexpected(read.error());
   }
   for (Transfer& transfer : recording.transfers) {
     const auto found = ranks.find({recording.endpoints[transfer.owner].job, transfer.posted.peer});
     if (found != ranks.end()) transfer.peer_rank = found->second;
+    const auto peer = recording.endpoints.find(transfer.posted.incarnation);
+    if (found != ranks.end() && peer != recording.endpoints.end())
+      transfer.peer_rank = peer->second.rank;
   }
   join_ends(recording.transfers);
   // The threads of a rank record side by side.
-  for (auto& [incarnation, endpoint] : recording.endpoints) {
-    std::ranges::sort(endpoint.marks);
-    std::ranges::sort(endpoint.waits, {}, &TracedWait::start);
-  }
+  for (auto& [incarnation, endpoint] : recording.endpoints) std::ranges::sort(endpoint.marks);
+  for (std::size_t place = 0; place < processes.places.size(); ++place)
+    recording.waits.push_back(waits_of_process(processes.threads[place]));
   return recording;
 }
 

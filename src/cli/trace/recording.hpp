@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "cli/trace/thread_waits.hpp"
 #include "wire/job_table.hpp"
 #include "wire/trace.hpp"
 
@@ -33,18 +34,12 @@ struct Transfer {
   std::optional<std::size_t> predecessor;
 };
 
-struct TracedWait {
-  std::int64_t start = 0;
-  std::int64_t end = 0;
-  std::optional<std::size_t> transfer;  ///< The last of its endpoint's to complete during it.
-};
-
 struct TracedEndpoint {
   Rank rank;
   std::uint64_t job = 0;
   wire::PeerId place;
   std::vector<std::int64_t> marks;  ///< The times at which its application marked steps.
-  std::vector<TracedWait> waits;    ///< In the order of their starts.
+  std::size_t process = 0;          ///< Its place in `Recording::waits`.
 };
 
 struct Recording {
@@ -58,6 +53,7 @@ struct Recording {
 
   std::vector<Transfer> transfers;  ///< Each endpoint's are in the order posted.
   std::map<Incarnation, TracedEndpoint> endpoints;
+  std::vector<std::vector<TracedWait>> waits;  ///< Of each process, in the order of their starts.
   std::int64_t start = INT64_MAX;
   std::int64_t end = 0;
   std::vector<std::pair<wire::MachineId, std::int64_t>> cuts;  ///< Where agents stopped recording.

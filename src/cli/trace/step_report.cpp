@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/table.hpp"
+#include "cli/trace/step_marks.hpp"
 #include "cli/wording.hpp"
 
 namespace orrery::cli {
@@ -87,11 +88,18 @@ std::string describe_steps(std::vector<Step> steps) {
 }
 
 std::string describe_uneven_marks(const Recording& recording) {
-  std::vector<std::pair<std::size_t, int>> counts;
-  for (const auto& [owner, endpoint] : recording.endpoints)
-    if (!endpoint.marks.empty()) counts.emplace_back(endpoint.marks.size(), endpoint.rank.value);
-  if (counts.empty()) return {};
-  const auto [fewest, most] = std::ranges::minmax(counts);
+  std::pair<std::size_t, int> fewest;
+  std::pair<std::size_t, int> most;
+  for (const Series& series : find_series(recording)) {
+    std::vector<std::pair<std::size_t, int>> counts;
+    for (const Incarnation owner : series) {
+      const TracedEndpoint& endpoint = recording.endpoints.at(owner);
+      counts.emplace_back(endpoint.marks.size(), endpoint.rank.value);
+    }
+    const auto [low, high] = std::ranges::minmax(counts);
+    if (high.first - low.first > most.first - fewest.first)
+      std::tie(fewest, most) = std::pair{low, high};
+  }
   if (fewest.first == most.first) return {};
   return fmt::format("rank {} ended {} and rank {} only {}, so the later ones are left out",
                      most.second, count_of(most.first - 1, "step"), fewest.second,

@@ -24,6 +24,7 @@ class Tracer {
     if (recorder_ == nullptr) return;
     recorder_->record({.milestone = wire::Milestone::attached,
                        .slot = endpoint.slot,
+                       .request = {static_cast<std::uint32_t>(owner.process)},
                        .rank = owner.rank,
                        .incarnation = incarnation});
   }

@@ -42,7 +42,9 @@ int Window::pass_barrier(Lock& held) {
         target, {.kind = Kind::shortfall, .answered = true, .detail = failure, .attempt = number});
   if (const std::vector<Mark> marks = origin_.mark_all(); !marks.empty()) end_epoch(held, marks);
   barrier_.enter();
-  service_.await(held, [&] { return barrier_.is_passed() || barrier_.is_broken(); });
+  service_.await_program(
+      held, wire::WindowWait::fence, [&] { return roster_[barrier_.awaited_member()].peer; },
+      [&] { return barrier_.is_passed() || barrier_.is_broken(); });
   const auto shortfall = shortfalls_.extract(number);
   if (shortfall && error == MPI_SUCCESS) error = shortfall.mapped();
   return barrier_.is_passed() ? error : outcome(error_of_loss);
@@ -63,7 +65,9 @@ int Window::start(std::vector<int> targets) {
   if (is_passive() || targets_) return MPI_ERR_RMA_SYNC;
   std::ranges::sort(targets);
   for (const int target : targets) {
-    service_.await(held, [&] { return posts_.extract(target) || roster_[target].lost; });
+    service_.await_program(
+        held, wire::WindowWait::post, [&] { return roster_[target].peer; },
+        [&] { return posts_.extract(target) || roster_[target].lost; });
     has_read_[target] = false;
   }
   targets_ = std::move(targets);
@@ -95,7 +99,9 @@ int Window::complete() {
 
 int Window::wait() {
   Lock held = service_.lock();
-  service_.await(held, [&] { return !origins_ || is_exposure_over(); });
+  service_.await_program(
+      held, wire::WindowWait::complete, [&] { return roster_[*awaited_origin()].peer; },
+      [&] { return !origins_ || is_exposure_over(); });
   return origins_ ? after_synchronizing(held, end_exposure()) : MPI_ERR_RMA_SYNC;
 }
 
@@ -116,14 +122,18 @@ void Window::take_complete(const Record& record) {
   target_.answer(record.sender);
 }
 
+std::optional<int> Window::awaited_origin() const {
+  for (const int origin : *origins_) {
+    if (!roster_[origin].lost && !completes_.contains(origin)) return origin;
+  }
+  return std::nullopt;
+}
+
 bool Window::is_exposure_over() {
-  const auto is_awaited = [&](int origin) {
-    return !roster_[origin].lost && !completes_.contains(origin);
-  };
   const auto has_failed = [&](int origin) {
     return roster_[origin].lost && !completes_.contains(origin);
   };
-  if (std::ranges::none_of(*origins_, is_awaited)) return true;
+  if (!awaited_origin()) return true;
   if (first_loss_.empty() || std::ranges::none_of(*origins_, has_failed)) return false;
   const auto now = std::chrono::steady_clock::now();
   if (!exposure_ends_at_) exposure_ends_at_ = now + patience_for_origins;

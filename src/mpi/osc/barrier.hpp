@@ -23,6 +23,10 @@ class Barrier {
   void close() { broken_ = true; }
 
   [[nodiscard]] bool is_passed() const { return !has_round(round_); }
+  /// Only until it is passed.
+  [[nodiscard]] int awaited_member() const {
+    return (roster_.own_rank() + roster_.size() - (1 << round_)) % roster_.size();
+  }
   [[nodiscard]] bool is_broken() const { return broken_; }
 
  private:

@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "orrery/orrery.hpp"
+#include "wire/contexts.hpp"
 
 namespace orrery::mpi::osc {
 
@@ -60,6 +61,10 @@ class Exchange {
   bool advance(Listener& listener);
   /// Returns early if something arrives.
   void wait(Timeout timeout) const;
+  /// Shows a wait for that peer, or for `any_source`, to `orrery status`. It finds no message.
+  [[nodiscard]] Request show(wire::WindowWait wait, Peer peer) const {
+    return group_.start_probe(peer, wire::tag_of(wait));
+  }
   /// Has the next `advance` look at everything, even if nothing has arrived.
   void remind() const { due_->fetch_or(all_cookies); }
   [[nodiscard]] bool is_sending() const { return !departures_.empty(); }

@@ -76,7 +76,10 @@ void Window::ask_for_lock(int rank, Mode mode, std::uint16_t attempt) {
 }
 
 Verdict Window::await_verdict(Lock& held, int rank) {
-  service_.await(held, [&] { return roster_[rank].lost || locks_[rank].verdict; });
+  // Only the target knows who holds its lock.
+  service_.await_program(
+      held, wire::WindowWait::lock, [] { return any_source; },
+      [&] { return roster_[rank].lost || locks_[rank].verdict; });
   opal_atomic_mb();
   return roster_[rank].lost ? Verdict::failed : *locks_[rank].verdict;
 }

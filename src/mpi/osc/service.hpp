@@ -54,6 +54,19 @@ class Service final : public pml::Companion, private Exchange::Listener {
       step(held, turn);
     exchange_.dispatch();
   }
+  /// The same, for what only another member's program can bring about. If that takes long,
+  /// `orrery status` shows it, with the peer that `awaited` names.
+  void await_program(Lock& held, wire::WindowWait wait, const auto& awaited, const auto& done) {
+    Request shown;
+    std::optional<Peer> named;
+    unsigned turns = 0;
+    await(held, [&] {
+      if (done()) return true;
+      if (++turns % turns_between_showings == 0 && named != awaited())
+        shown = exchange_.show(wait, named.emplace(awaited()));
+      return false;
+    });
+  }
   /// Makes progress with all of MPI once, after it has waited for at most that long for work.
   void step(Lock& held, Timeout timeout = {});
   /// For a call that has nothing to wait for, but with which programs poll. A step costs several
@@ -74,6 +87,7 @@ class Service final : public pml::Companion, private Exchange::Listener {
  private:
   static constexpr Timeout first_turn = std::chrono::microseconds(100);
   static constexpr Timeout longest_turn = std::chrono::milliseconds(1);
+  static constexpr unsigned turns_between_showings = 128;
 
   Service(Exchange exchange, Lookout* lookout)
       : exchange_(std::move(exchange)), lookout_(lookout) {}

@@ -92,6 +92,7 @@ class Window {
 
   int pass_barrier(Lock& held);
   void take_complete(const Record& record);
+  [[nodiscard]] std::optional<int> awaited_origin() const;
   bool is_exposure_over();
   int end_exposure();
 

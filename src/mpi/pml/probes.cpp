@@ -23,15 +23,21 @@ struct Probe {
   MPI_Status* status;
 };
 
-Result<Completion> peek(const Probe& probe, Timeout timeout) {
+/// A blocking call keeps one probe `standing` through all its turns, which `orrery status` shows.
+Result<Completion> peek(const Probe& probe, Request* standing) {
   const Communicator& home = *Communicator::of(probe.comm);
-  const auto look = [&](Timeout patience) {
-    return home.group().probe(source_of(probe.from), home.filter_for(probe.tag), patience);
-  };
-  auto found = look({});
+  const Rank source = source_of(probe.from);
+  const TagFilter filter = home.filter_for(probe.tag);
+  auto found = home.group().probe(source, filter);
   if (found) return found;
-  if (found.error().cause == Cause::envelope_limit) return look(turn_at_cap);
-  return found.error().cause == Cause::no_message && timeout > Timeout{} ? look(timeout) : found;
+  if (found.error().cause == Cause::envelope_limit)
+    return home.group().probe(source, filter, turn_at_cap);
+  if (found.error().cause != Cause::no_message || standing == nullptr) return found;
+  if (!standing->valid()) *standing = home.group().start_probe(source, filter);
+  auto outcome = standing->wait(turn);
+  if (!outcome && outcome.error().cause == Cause::timed_out) return found;
+  *standing = {};
+  return outcome;
 }
 
 Result<Completion> take(const Probe& probe) {
@@ -47,11 +53,11 @@ Result<Completion> take(const Probe& probe) {
   });
 }
 
-int look(const Probe& probe, Timeout timeout, int* found) {
+int look(const Probe& probe, Request* standing, int* found) {
   *found = 0;
   if (probe.message != nullptr) *probe.message = MPI_MESSAGE_NULL;
   if (Messenger::instance->refuses(probe.comm, probe.from, probe.tag)) return error_of_loss;
-  Result<Completion> message = peek(probe, timeout);
+  Result<Completion> message = peek(probe, standing);
   if (message && Messenger::instance->is_from_lost_rank(probe.comm, *message)) return OMPI_SUCCESS;
   if (message && probe.message != nullptr) message = take(probe);
   if (message) {
@@ -72,7 +78,8 @@ int look(const Probe& probe, Timeout timeout, int* found) {
 int look_until_found(const Probe& probe) {
   int found = 0;
   int error = OMPI_SUCCESS;
-  while (found == 0 && error == OMPI_SUCCESS) error = look(probe, turn, &found);
+  for (Request standing; found == 0 && error == OMPI_SUCCESS;)
+    error = look(probe, &standing, &found);
   return error;
 }
 
@@ -83,7 +90,7 @@ int probe(int from, int tag, MPI_Comm comm, MPI_Status* status) {
 }
 
 int try_to_probe(int from, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
-  return look({from, tag, comm, nullptr, status}, {}, found);
+  return look({from, tag, comm, nullptr, status}, nullptr, found);
 }
 
 int claim(int from, int tag, MPI_Comm comm, MPI_Message* message, MPI_Status* status) {
@@ -92,7 +99,7 @@ int claim(int from, int tag, MPI_Comm comm, MPI_Message* message, MPI_Status* st
 
 int try_to_claim(int from, int tag, MPI_Comm comm, int* found, MPI_Message* message,
                  MPI_Status* status) {
-  return look({from, tag, comm, message, status}, {}, found);
+  return look({from, tag, comm, message, status}, nullptr, found);
 }
 
 }  // namespace orrery::mpi::pml

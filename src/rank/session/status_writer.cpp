@@ -29,7 +29,8 @@ ipc::ListedReceive entry_for(const wire::ReceiveCommand& command) {
 }  // namespace
 
 [[gnu::flatten]] void StatusWriter::note_posted(const wire::ReceiveCommand& command) {
-  if (command.context == wire::fabric_notice_context) return;
+  if (command.context == wire::fabric_notice_context && command.mode == wire::ReceiveMode::take)
+    return;
   std::uint32_t place = used_entries_;
   if (!free_.empty()) [[likely]] {
     place = free_.back();

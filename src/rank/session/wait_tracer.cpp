@@ -1,5 +1,7 @@
 #include "rank/session/wait_tracer.hpp"
 
+#include <unistd.h>
+
 #include <mutex>
 
 #include "rank/api/errors.hpp"
@@ -12,14 +14,17 @@ constexpr Duration shortest_wait = 10us;
 
 }  // namespace
 
-void WaitTracer::end_wait(Instant start) {
+void WaitTracer::end_wait(Instant start, bool has_timed_out) {
   const Instant end = Clock::now();
-  if (end - start >= shortest_wait) record(wire::Milestone::waited, end, end - start);
+  if (end - start < shortest_wait) return;
+  record(wire::Milestone::waited, end, end - start, has_timed_out ? Cause::timed_out : Cause::none);
 }
 
-void WaitTracer::record(wire::Milestone milestone, Instant time, Duration length) {
+void WaitTracer::record(wire::Milestone milestone, Instant time, Duration length, Cause cause) {
   const wire::TraceCommand command{.event = {.time = time.time_since_epoch() / 1ns,
                                              .milestone = milestone,
+                                             .cause = cause,
+                                             .request = {static_cast<std::uint32_t>(::gettid())},
                                              .length = static_cast<std::uint64_t>(length / 1ns)}};
   const std::scoped_lock held(lock_);
   // Without memory the event is left out, which is better than failing a wait that has succeeded.

@@ -23,26 +23,29 @@ class WaitTracer {
     Wait(const Wait&) = delete;
     ~Wait() {
       if (start_ != Instant{}) [[unlikely]] {
-        tracer_.end_wait(start_);
+        tracer_.end_wait(start_, has_timed_out_);
       }
     }
+
+    void time_out() { has_timed_out_ = true; }
 
    private:
     WaitTracer& tracer_;
     Instant start_;
+    bool has_timed_out_ = false;
   };
 
   WaitTracer(SessionLock& lock, CommandWriter& commands, const std::atomic<bool>& traces)
       : lock_(lock), commands_(commands), traces_(traces) {}
 
   void mark_step() {
-    if (is_on()) record(wire::Milestone::step, Clock::now(), {});
+    if (is_on()) record(wire::Milestone::step, Clock::now(), {}, Cause::none);
   }
 
  private:
   [[nodiscard]] bool is_on() const { return traces_.load(std::memory_order_relaxed); }
-  void end_wait(Instant start);
-  void record(wire::Milestone milestone, Instant time, Duration length);
+  void end_wait(Instant start, bool has_timed_out);
+  void record(wire::Milestone milestone, Instant time, Duration length, Cause cause);
 
   SessionLock& lock_;
   CommandWriter& commands_;

@@ -35,7 +35,7 @@ class Waits {
     if (!progress_.has_burst_ended() && !(deadline.immediate() && condition()))
       progress_.end_burst();
     if (deadline.immediate()) return test(std::cref(holds));
-    const WaitTracer::Wait traced(wait_tracer_);
+    WaitTracer::Wait traced(wait_tracer_);
     // A neighbour's answer takes less time than telling the agent of the wait would add to it.
     // But the progress thread must know at once that a collective is looked after.
     const bool is_quick = reports_.expects_neighbour() && tasks_.awaited() == Task::Awaited{};
@@ -46,6 +46,7 @@ class Waits {
     begin_waiting();
     const bool has_held = spin_then_sleep(std::cref(holds), deadline, nap);
     end_waiting();
+    if (!has_held) traced.time_out();
     return has_held;
   }
   [[nodiscard]] bool has_waiting_thread() const { return waiting_threads_.load() != 0; }

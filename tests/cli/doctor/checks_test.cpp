@@ -41,7 +41,7 @@ TEST(Doctor, EachFaultHasItsRemedy) {
   EXPECT_THAT(remedy(Health::broken, [](HostFacts& host) { host.tasks = 30; }),
               HasSubstr("pid_max"));
   EXPECT_THAT(remedy(Health::warning, [](HostFacts& host) { host.shm_free_bytes = 64 * mebibyte; }),
-              HasSubstr("96 MB"));
+              HasSubstr("123 MB"));
   EXPECT_THAT(remedy(Health::warning, [](HostFacts& host) { host.cores = 24; }),
               HasSubstr("at most 7 ranks"));
   EXPECT_THAT(remedy(Health::warning, [](HostFacts& host) { host.core_quota = 2; }),

@@ -16,7 +16,10 @@ using Kind = Delay::Kind;
 class CriticalPath : public testing::Test {
  protected:
   CriticalPath() {
-    for (int rank = 0; rank < 3; ++rank) endpoint(rank) = {.rank = {rank}, .place = place(rank)};
+    for (int rank = 0; rank < 3; ++rank) {
+      endpoint(rank) = {.rank = {rank}, .place = place(rank), .process = recording.waits.size()};
+      recording.waits.emplace_back();
+    }
   }
 
   static Incarnation owner(int rank) { return {static_cast<std::uint64_t>(rank) + 1}; }
@@ -51,8 +54,8 @@ class CriticalPath : public testing::Test {
 
 TEST_F(CriticalPath, GoesThroughAWaitingRankToTheOneThatComputed) {
   endpoint(0).marks = {0, 100};
-  endpoint(0).waits = {{10, 97, message(1, 95, 0, 5) + 1}};
-  endpoint(1).waits = {{10, 94, message(2, 80, 1, 5) + 1}};
+  recording.waits[0] = {{10, 97, message(1, 95, 0, 5) + 1}};
+  recording.waits[1] = {{10, 94, message(2, 80, 1, 5) + 1}};
   EXPECT_THAT(find_steps(recording).at(0).delays,
               ElementsAre(delay(Kind::compute, 2, 80), delay(Kind::network, 1, 14),
                           delay(Kind::compute, 0, 3), delay(Kind::local, 0, 2),
@@ -65,7 +68,7 @@ TEST_F(CriticalPath, FollowsTheTransfersOfACollectiveWithinOneWait) {
   recording.transfers[arrival].completed = 84;
   recording.transfers[send].predecessor = arrival;
   endpoint(0).marks = {0, 100};
-  endpoint(0).waits = {{10, 100, send}};
+  recording.waits[0] = {{10, 100, send}};
   EXPECT_THAT(find_steps(recording).at(0).delays,
               ElementsAre(delay(Kind::compute, 1, 80), delay(Kind::network, 0, 15),
                           delay(Kind::local, 0, 5)));
@@ -79,7 +82,7 @@ TEST_F(CriticalPath, ATransferThatEndsBehindTheComputeCostsNothing) {
 
 TEST_F(CriticalPath, AReceiveIsLateOnlyWhileItsSenderWaits) {
   endpoint(0).marks = {0, 100};
-  endpoint(0).waits = {{30, 100, message(0, 1, 2, 90)}};
+  recording.waits[0] = {{30, 100, message(0, 1, 2, 90)}};
   EXPECT_THAT(find_steps(recording).at(0).delays,
               ElementsAre(delay(Kind::late_post, 2, 60), delay(Kind::compute, 2, 30),
                           delay(Kind::network, 0, 10)));
@@ -87,8 +90,8 @@ TEST_F(CriticalPath, AReceiveIsLateOnlyWhileItsSenderWaits) {
 
 TEST_F(CriticalPath, EndsThoughClocksMakeEachRankWaitForTheOther) {
   endpoint(0).marks = {0, 100};
-  endpoint(0).waits = {{10, 100, message(2, 150, 0, 5) + 1}};
-  endpoint(2).waits = {{10, 140, message(0, 120, 2, 5) + 1}};
+  recording.waits[0] = {{10, 100, message(2, 150, 0, 5) + 1}};
+  recording.waits[2] = {{10, 140, message(0, 120, 2, 5) + 1}};
   const Step step = find_steps(recording).at(0);
   std::int64_t total = 0;
   for (const Delay& found : step.delays) total += found.length;
@@ -103,6 +106,27 @@ TEST_F(CriticalPath, AStepEndsWithTheLastMarkAndAnUnfinishedOneIsLeftOut) {
   EXPECT_THAT(text, HasSubstr("2 steps took from 20.0 ms to 60.0 ms\n  from 20.0 ms  1  ####"));
   EXPECT_THAT(text, HasSubstr("Step 2 took 60.0 ms:\n  60.0 ms  compute  rank 0\n"));
   EXPECT_THAT(text, HasSubstr("Step 1, the median, took 20.0 ms:\n  20.0 ms  compute  rank 2"));
+}
+
+TEST_F(CriticalPath, EachGenerationHasItsOwnStepsThoughAZombieMarksLateAndASpareFirst) {
+  endpoint(0).marks = {0, 10, 20};
+  endpoint(1).marks = {0, 10, 20};
+  endpoint(2).marks = {0, 10, 20, 75};
+  endpoint(3) = {.rank = {3}, .marks = {50, 60, 90}, .process = 3};
+  endpoint(4) = {.rank = {0}, .marks = {51, 62, 92}, .process = 0};
+  recording.waits.resize(4);
+  EXPECT_THAT(find_steps(recording),
+              ElementsAre(FieldsAre(1, 10, testing::_), FieldsAre(2, 10, testing::_),
+                          FieldsAre(3, 11, testing::_), FieldsAre(4, 30, testing::_)));
+}
+
+TEST(WaitsOfAProcess, AreThoseOfTheMarkingThreadWithTheirTurnsJoined) {
+  std::map<std::uint32_t, TracedThread> threads;
+  threads[2].waits = {{0, 900, 4, true}, {1'000'000, 2'000'000, 5}};
+  EXPECT_THAT(waits_of_process(threads), ElementsAre(FieldsAre(1'000'000, 2'000'000, 5, false)));
+  threads[1] = {true, {{10, 20, {}, true}, {21, 40, 7}, {41, 50, 8}}};
+  EXPECT_THAT(waits_of_process(threads),
+              ElementsAre(FieldsAre(10, 40, 7, false), FieldsAre(41, 50, 8, false)));
 }
 
 TEST_F(CriticalPath, TheRankWhoseMarksEndEarlyIsNamed) {
