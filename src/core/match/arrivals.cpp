@@ -20,7 +20,7 @@ void Arrivals::arrive(const wire::Arrival& arrival, ByteView payload) {
     return false;
   }
   ContextQueues& queues = parts_.contexts[arrival.context];
-  if (queues.stall) return false;
+  if (queues.stall || queues.unexpected.has_gaps()) return false;
   const PoolIndex found = queues.posted.find(arrival.ticket.source, arrival.tag);
   if (found == no_index || queues.posted[found].mode != ReceiveMode::take) return false;
   const PostedReceive& receive = parts_.receives.take({&queues, found});
@@ -61,7 +61,7 @@ void Arrivals::present(ContextQueues& queues, const Envelope& envelope) {
   --parts_.peers[envelope.source].set_aside;
   while (!queues.is_stalled()) {
     const PoolIndex found = queues.posted.find(envelope.source, envelope.tag);
-    if (found == no_index) break;
+    if (found == no_index || stalls_for_loan(queues, queues.posted[found], envelope.source)) break;
     const PostedReceive receive = parts_.receives.take({&queues, found});
     const Delivery outcome = offer(receive, queues.context, envelope);
     if (outcome == Delivery::tentative) keep_marked(receive.request, queues, envelope);
@@ -83,7 +83,17 @@ void Arrivals::hand_over(const PostedReceive& receive, ContextQueues& queues,
 [[gnu::noinline]] void Arrivals::lend(wire::RequestId request, ContextQueues& queues,
                                       PoolIndex message) {
   queues.unexpected.leave_gap(request, message);
-  parts_.deliveries.pending(request).lender = &queues;
+  parts_.deliveries.lend(request, queues);
+}
+
+bool Arrivals::stalls_for_loan(ContextQueues& queues, const PostedReceive& receive,
+                               wire::PeerId source) {
+  if (!queues.unexpected.has_gaps() ||
+      !parts_.deliveries.accepts_loan(queues.context, receive.pattern, source)) {
+    return false;
+  }
+  begin_stall(queues).awaits_loan = true;
+  return true;
 }
 
 void Arrivals::end_loan(const PendingCopy& copy, bool succeeded, ByteView payload) {
@@ -101,21 +111,14 @@ void Arrivals::end_loan(const PendingCopy& copy, bool succeeded, ByteView payloa
                             .tag = lent.tag,
                             .immediate = lent.immediate,
                             .length = lent.length};
-  const PoolIndex message =
-      queues.unexpected.fill_gap(request, parts_.messages.keep(again, payload), latest_);
+  queues.unexpected.fill_gap(request, parts_.messages.keep(again, payload), latest_);
   parts_.contexts.list(queues, lent.source);
   parts_.output.fail(request, Cause::bad_buffer, lent.source);
-  if (queues.stall) {
-    queues.stall->receives.clear();
-    for (const PoolIndex index : queues.posted.all())
-      queues.stall->receives.push_back({queues.posted[index].request, queues.posted[index].order});
-    return;
-  }
-  for (const std::size_t with_it = queues.unexpected.size(); queues.unexpected.size() == with_it;) {
-    const PoolIndex found = queues.posted.find(lent.source, lent.tag);
-    if (found == no_index) return;
-    hand_over(parts_.receives.take({&queues, found}), queues, queues.unexpected, message);
-  }
+  // Any receive that waits may accept it.
+  if (!queues.stall) begin_stall(queues).awaits_loan = true;
+  queues.stall->receives.clear();
+  for (const PoolIndex index : queues.posted.all())
+    queues.stall->receives.push_back({queues.posted[index].request, queues.posted[index].order});
 }
 
 void Arrivals::set_aside(ContextQueues& queues, const Envelope& envelope) {
@@ -140,6 +143,7 @@ bool Arrivals::meet_receive(ContextQueues& queues, const wire::Arrival& arrival,
     const PoolIndex found = queues.posted.find(source, arrival.tag);
     if (found == no_index) return false;
     if (arrival.is_pick != 0 && !parts_.searcher.covers(source, queues.posted[found])) return false;
+    if (stalls_for_loan(queues, queues.posted[found], source)) return false;
     const PostedReceive receive = parts_.receives.take({&queues, found});
     const Envelope envelope = envelope_of(arrival);
     if (receive.mode == ReceiveMode::peek) {

@@ -35,7 +35,10 @@ class Arrivals {
   /// Gives a receive that is in no queue the message that it has found in one of the context's.
   void hand_over(const PostedReceive& receive, ContextQueues& queues, UnexpectedQueue& queue,
                  PoolIndex message);
-  /// Ends the copy of a message that was lent.
+  /// Comes before every match. It stalls the context if the receive accepts a lent message of that
+  /// source, since the one that it has found must not pass that.
+  bool stalls_for_loan(ContextQueues& queues, const PostedReceive& receive, wire::PeerId source);
+  /// Ends the copy of a message that was lent. If that goes back, the context has to catch up.
   void end_loan(const PendingCopy& copy, bool succeeded, ByteView payload);
   /// For a message that no receive takes now.
   void keep(ContextQueues& queues, const Envelope& envelope) {

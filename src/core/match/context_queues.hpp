@@ -8,7 +8,7 @@
 
 namespace orrery::core {
 
-/// What has come to a context while a tentative copy kept it from matching. See Stalls.
+/// What has come to a context while a pending copy kept it from matching. See Stalls.
 struct ContextStall {
   struct Receive {
     wire::RequestId request;
@@ -28,6 +28,7 @@ struct ContextStall {
   }
 
   bool is_copying = false;
+  bool awaits_loan = false;          ///< That copy is of a lent message, and not a tentative one.
   bool has_spared_receives = false;  ///< From a leave, for the sake of a message that they accept.
   UnexpectedQueue backlog;           ///< The messages that no receive has been offered yet.
   reserve::Deque<Receive> receives;  ///< Those that have yet to look at the unexpected messages.
@@ -41,6 +42,7 @@ struct ContextStall {
 
 struct ContextQueues {
   [[nodiscard]] bool is_stalled() const { return stall && stall->is_copying; }
+  [[nodiscard]] bool awaits_loan() const { return stall && stall->awaits_loan; }
   [[nodiscard]] std::size_t size() const {
     return posted.size() + unexpected.size() + (stall ? stall->backlog.size() : 0) +
            (set_aside ? set_aside->size() : 0);

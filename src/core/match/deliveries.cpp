@@ -66,6 +66,25 @@ Delivery Deliveries::deliver(const PostedReceive& receive, Context context,
   return outcome;
 }
 
+void Deliveries::lend(wire::RequestId request, ContextQueues& lender) {
+  pending(request).lender = &lender;
+  loans_.insert(loan_of(pending(request)));
+}
+
+bool Deliveries::accepts_loan(Context context, const Pattern& pattern, wire::PeerId source) const {
+  const Tag lowest{pattern.tag.value & ~pattern.ignore};
+  const Tag highest{pattern.tag.value | pattern.ignore};
+  return std::any_of(loans_.lower_bound({context, source, lowest, {0}}),
+                     loans_.upper_bound({context, source, highest, {UINT32_MAX}}),
+                     [&](const Loan& loan) { return pattern.accepts(source, loan.tag); });
+}
+
+PendingCopy Deliveries::take_pending(wire::RequestId request) {
+  const PendingCopy copy = pending_.extract(request.value).mapped();
+  if (copy.lender != nullptr) loans_.erase(loan_of(copy));
+  return copy;
+}
+
 bool Deliveries::apply(const wire::PayloadNotice& notice, ByteView payload) {
   if (notice.outcome == wire::Collection::collected)
     ++notices_read_[wire::MatcherStatus::class_of(notice.ticket)];

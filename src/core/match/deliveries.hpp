@@ -76,19 +76,31 @@ class Deliveries {
   /// Either of those for a kept message, which is released if it is taken or lent.
   Delivery deliver(const PostedReceive& receive, Context context, const Envelope& envelope,
                    bool is_claimed = false);
+  /// For a delivery that has ended as `lent`.
+  void lend(wire::RequestId request, ContextQueues& lender);
+  /// Whether the pattern accepts a lent message of that source that may yet come back.
+  [[nodiscard]] bool accepts_loan(Context context, const Pattern& pattern,
+                                  wire::PeerId source) const;
   /// News has taken such messages from the receivable ones, so none that is lent may join those.
+  /// Returns the lenders that wait for a loan.
   template <typename IsMeant>
-  void write_off(IsMeant is_meant) {
-    for (auto& [request, copy] : pending_) copy.may_go_back &= !is_meant(copy.envelope);
+  reserve::Set<Context> write_off(IsMeant is_meant) {
+    reserve::Set<Context> waiting;
+    std::erase_if(loans_, [&](const Loan& loan) {
+      PendingCopy& copy = pending(loan.request);
+      if (!is_meant(copy.envelope)) return false;
+      copy.may_go_back = false;
+      if (copy.lender->awaits_loan()) waiting.insert(loan.context);
+      return true;
+    });
+    return waiting;
   }
 
   [[nodiscard]] bool is_pending(wire::RequestId request) const {
     return pending_.contains(request.value);
   }
   PendingCopy& pending(wire::RequestId request) { return pending_.at(request.value); }
-  PendingCopy take_pending(wire::RequestId request) {
-    return pending_.extract(request.value).mapped();
-  }
+  PendingCopy take_pending(wire::RequestId request);
   /// Completes a receive that has used up its message, and ends a send that waits for that.
   void conclude(const wire::CompletionReport& report, const Envelope& envelope);
   /// The same at the end of a copy that was pending.
@@ -119,6 +131,18 @@ class Deliveries {
     bool is_abandoned = false;
   };
 
+  struct Loan {
+    Context context;
+    wire::PeerId source;
+    Tag tag;
+    wire::RequestId request;
+
+    friend auto operator<=>(const Loan&, const Loan&) = default;
+  };
+
+  static Loan loan_of(const PendingCopy& copy) {
+    return {copy.lender->context, copy.envelope.source, copy.envelope.tag, copy.report.request};
+  }
   /// No other receive would get a collective's message, and its sender may exit during the copy.
   static bool is_revocable(Context context, const Envelope& envelope) {
     return !envelope.at_sender && context.value < wire::private_contexts;
@@ -134,6 +158,7 @@ class Deliveries {
   reserve::HashMap<std::uint32_t, Awaited> awaited_;
   reserve::HashMap<MessageKey, wire::RequestId> awaiting_;
   reserve::HashMap<MessageKey, wire::RequestId> undecided_;  ///< These are among the pending.
+  reserve::Set<Loan> loans_;  ///< So are these, while their messages may go back.
   /// For each CollectionMark, the `collected` notices that have come.
   std::array<std::uint32_t, wire::MatcherStatus::ticket_classes> notices_read_{};
   bool has_left_ = false;

@@ -244,6 +244,10 @@ bool Matcher::start(const wire::ReceiveCommand& command, std::optional<Cause> mi
   if (is_refused(command.context, receive)) return true;
   // A lost source's messages are set aside, so only those of a predecessor that left are found.
   ContextQueues& queues = contexts_[command.context];
+  if (queues.unexpected.has_gaps() && !queues.stall) [[unlikely]] {
+    if (const PoolIndex found = queues.unexpected.find(receive.pattern); found != no_index)
+      arrivals_.stalls_for_loan(queues, receive, queues.unexpected[found].source);
+  }
   if (queues.spares(receive.pattern)) [[unlikely]] {
     begin_to_wait(queues, receive);
     queues.stall->receives.push_back({receive.request, receive.order});
@@ -357,7 +361,11 @@ void Matcher::apply_rare(ByteView record) {
     }
     case ReportKind::recall: return sends_.apply(read<RecallNotice>(record));
     case ReportKind::news: return apply(read<NewsNotice>(record));
-    case ReportKind::standing: return news_.apply(read<StandingNotice>(record));
+    case ReportKind::standing: {
+      const auto notice = read<StandingNotice>(record);
+      if (notice.quarantine != Cause::none) stalls_.write_off_loans(notice.peer);
+      return news_.apply(notice);
+    }
     case ReportKind::discard: return news_.apply(read<DiscardNotice>(record));
     case ReportKind::orphan: return news_.apply(read<OrphanNotice>(record));
     case ReportKind::interruption: {
@@ -409,6 +417,7 @@ void Matcher::close_contexts(const wire::ClosedContexts::Run& run) {
 }
 
 void Matcher::close() {
+  stalls_.write_off_loans(wire::any_peer);
   searcher_.close();
   arrivals_.stop_receiving();
   for (ContextQueues& queues : contexts_.all()) news_.empty_out(queues, Cause::closed, 0);

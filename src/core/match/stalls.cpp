@@ -5,7 +5,10 @@ namespace orrery::core {
 void Stalls::copied(wire::RequestId request, bool succeeded, ByteView payload) {
   const PendingCopy copy = parts_.deliveries.take_pending(request);
   if (copy.claim) return parts_.claims.end_copy(copy, succeeded);
-  if (copy.lender != nullptr) return arrivals_.end_loan(copy, succeeded, payload);
+  if (copy.lender != nullptr) {
+    arrivals_.end_loan(copy, succeeded, payload);
+    return stop_awaiting_loan(*copy.lender);
+  }
   if (copy.queues == nullptr) return parts_.deliveries.end_copy(copy, succeeded);
   const SharedBytes room = std::exchange(copy.queues->stall->unfilled, nullptr);
   if (room && (!succeeded || copy.queue->marked() == no_index)) copy_bytes(room.get(), payload);
@@ -31,6 +34,24 @@ void Stalls::match_again(const PendingCopy& copy) {
 
 void Stalls::retry() {
   for (const PendingCopy& copy : std::exchange(withheld_, {})) end(copy, false);
+}
+
+void Stalls::write_off_loans(wire::PeerId source) {
+  const Pattern all{.source = source, .ignore = UINT64_MAX};
+  const auto is_meant = [&](const Envelope& lent) { return all.accepts(lent.source, lent.tag); };
+  while (true) {
+    const reserve::Set<Context> waiting = parts_.deliveries.write_off(is_meant);
+    if (waiting.empty()) return;
+    for (const Context context : waiting) stop_awaiting_loan(parts_.contexts[context]);
+  }
+}
+
+/// It stalls again if it was waiting for another one.
+void Stalls::stop_awaiting_loan(ContextQueues& queues) {
+  if (!queues.awaits_loan()) return;
+  news_.settle();
+  queues.stall->awaits_loan = queues.stall->is_copying = false;
+  catch_up(queues);
 }
 
 void Stalls::end(const PendingCopy& copy, bool succeeded) {
@@ -66,9 +87,11 @@ void Stalls::catch_up(ContextQueues& queues) {
     const auto position =
         receives.find(stall.receives.front().request, stall.receives.front().order);
     if (position.queues == nullptr) continue;
-    if (const PoolIndex found = queues.unexpected.find(position.receive().pattern);
-        found != no_index)
-      arrivals_.hand_over(receives.take(position), queues, queues.unexpected, found);
+    const PoolIndex found = queues.unexpected.find(position.receive().pattern);
+    if (found == no_index) continue;
+    if (arrivals_.stalls_for_loan(queues, position.receive(), queues.unexpected[found].source))
+      return;
+    arrivals_.hand_over(receives.take(position), queues, queues.unexpected, found);
   }
   while (!stall.is_copying && !stall.backlog.empty()) {
     end_cancels_before_backlog(stall);
@@ -76,6 +99,7 @@ void Stalls::catch_up(ContextQueues& queues) {
     const Envelope& envelope = stall.backlog[oldest];
     if (const PoolIndex found = queues.posted.find(envelope.source, envelope.tag);
         found != no_index) {
+      if (arrivals_.stalls_for_loan(queues, queues.posted[found], envelope.source)) return;
       arrivals_.hand_over(receives.take({&queues, found}), queues, stall.backlog, oldest);
     } else {
       arrivals_.keep(queues, stall.backlog.take(oldest));

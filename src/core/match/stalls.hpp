@@ -6,6 +6,9 @@
 // been collected, until its notice. Losses, leaves and drops do not wait. A cancel does if its
 // receive accepts a message that is here.
 //
+// A short message is only lent to its receive, and its context goes on matching. That stalls too
+// once a receive that accepts the lent message would take another one of the same sender.
+//
 //             a long copy is pending              Matcher::copied
 //   matching ------------------------> stalled ------------------> catching up --> matching
 //                                         ^---- another is pending ----+
@@ -26,8 +29,12 @@ class Stalls {
   void match_again(const PendingCopy& copy);
   /// For the receives that had to wait for news which was withheld.
   void retry();
+  /// Comes before the source's messages cease to be receivable, or with `any_peer` all messages.
+  /// Those that have only waited for a loan still get their receives.
+  void write_off_loans(wire::PeerId source);
 
  private:
+  void stop_awaiting_loan(ContextQueues& queues);
   void end(const PendingCopy& copy, bool succeeded);
   /// The receive takes no other message, as that might not cover what the copy has left behind.
   void fail_without_message(const PendingCopy& copy);

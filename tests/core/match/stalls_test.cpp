@@ -70,6 +70,33 @@ TEST(Stalls, ShortMessagesWhoseCopiesFailGoBackToTheirPlaces) {
   EXPECT_EQ(host.tags, tags);
 }
 
+TEST(Stalls, NoMessagePassesOneThatIsLentToAReceiveWhichAcceptsBoth) {
+  constexpr wire::PeerId sender{{1}, {0}};
+  const std::array<std::byte, 1> payload{};
+  for (const bool posts_ahead : {true, false}) {
+    SlowHost host;
+    wire::MatcherStatus status{};
+    Matcher matcher(host, status, mebibyte);
+    matcher.apply(bytes_of(wire::NewsNotice{}));
+    const auto receive = [&](std::uint32_t request) {
+      matcher.execute(wire::ReceiveCommand{
+          .request = {request}, .source = sender, .ignore = 3, .buffer = {page_bytes, 1}});
+    };
+    const auto send_all = [&] {
+      for (const std::uint64_t tag : {1, 2, 3})
+        matcher.arrive({.ticket = {.source = sender}, .tag = {tag}, .length = 1}, payload);
+    };
+    if (!posts_ahead) send_all();
+    for (const std::uint32_t request : {1, 2, 3, 4}) receive(request);
+    if (posts_ahead) send_all();
+    matcher.copied({1}, false, payload);
+    for (const std::uint32_t request : {2, 3}) matcher.copied({request}, true, payload);
+    ASSERT_EQ(host.tags, (std::vector<std::uint64_t>{1, 2}));
+    matcher.copied({4}, true, payload);
+    EXPECT_EQ(host.tags.back(), 3U);
+  }
+}
+
 TEST(Stalls, AReaderThatHasStoppedLeavesNoProbeOrCancelWaitingForANotice) {
   SlowHost host;
   wire::MatcherStatus status{};
