@@ -29,7 +29,7 @@ Code that isn't ours, such as a checksum, can't lie in the guarded range. `guard
 
 The handler is installed once, with the mask and flags of the one that it displaces, and calls that for every other signal. Without one it restores the default and lets the fault recur, so a core dump is as before.
 Installing it again after the program has replaced it was rejected: the program's handler may pass signals back, and the two would call each other for ever.
-The price is in [the changelog](../CHANGELOG.md).
+Where the program has replaced it, [the kernel stands in](bugs/memory/bad-buffer-crashes-beside-a-handler-or-a-mask.md).
 
 ## What failed
 

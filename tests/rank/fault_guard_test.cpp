@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/quiet_thread.hpp"
+#include "rank/memory/page_check.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -135,6 +136,29 @@ TEST_F(FaultGuardDeathTest, OtherFaultsAndSentSignalsStillKill) {
   EXPECT_EXIT((guard_after(plain(SIG_DFL), SIGBUS), std::raise(SIGBUS), ::_exit(0)),
               KilledBySignal(SIGBUS), "");
   EXPECT_EXIT((guard_after(plain(SIG_IGN)), std::raise(SIGSEGV), ::_exit(0)),
+              testing::ExitedWithCode(0), "");
+}
+
+TEST_F(FaultGuardDeathTest, TheKernelStandsInBesideALaterHandlerOrAMask) {
+  const auto check = [](void (*disturb)()) {
+    install_fault_guard();
+    const ByteSpan good = page_before(PROT_READ);
+    const ByteSpan read_only{good.data() + good.size(), 8};
+    const bool was_guarded = is_guard_in_action() && is_usable(good, Use::write);
+    disturb();
+    const bool holds =
+        !is_usable(bad_byte(), Use::read) && is_usable(read_only, Use::read) &&
+        !fill_buffer(read_only.data(), good.first(8)) && !copy_buffer(good.data(), bad_byte()) &&
+        copy_buffer(good.data(), read_only) && !guarded_read(bad_byte(), [] { std::abort(); });
+    std::_Exit(was_guarded && !is_guard_in_action() && holds ? 0 : 1);
+  };
+  const auto block = [] {
+    sigset_t all;
+    ::sigfillset(&all);
+    ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  };
+  EXPECT_EXIT(check(block), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(check([] { std::signal(SIGSEGV, [](int) { std::_Exit(2); }); }),
               testing::ExitedWithCode(0), "");
 }
 

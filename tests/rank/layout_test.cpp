@@ -84,9 +84,9 @@ TEST(Layouts, AnyPartIsTheSameToTheLibraryAndToTheAgent) {
     if (!target) continue;
     const std::size_t end = start + length;
     ASSERT_TRUE(agent.write(test::address_of(target->bytes.data()) + start, wanted));
-    ASSERT_TRUE(copy_buffer(target->bytes.data(), ByteView{packed}.first(start)));
+    ASSERT_TRUE(fill_buffer(target->bytes.data(), ByteView{packed}.first(start)));
     ASSERT_TRUE(landed == known.spread(ByteView{packed}.first(end))) << trial;
-    ASSERT_TRUE(copy_buffer(target->bytes.data() + end, ByteView{packed}.subspan(end)));
+    ASSERT_TRUE(fill_buffer(target->bytes.data() + end, ByteView{packed}.subspan(end)));
     ASSERT_TRUE(landed == known.spread(packed)) << trial;
   }
 }
@@ -142,7 +142,7 @@ TEST(Layouts, AnAddressLeadsNowhereOnceItsBindingHasEnded) {
   std::vector<std::byte> array(64);
   const std::vector ones(8, std::byte{1});
   const ByteSpan stale = PackedBuffer::bind(array, *Layout::strided(4, 2, 16), Use::write)->bytes;
-  EXPECT_FALSE(copy_buffer(stale.data(), ones));
+  EXPECT_FALSE(fill_buffer(stale.data(), ones));
   EXPECT_FALSE(is_usable(stale, Use::read));
   EXPECT_FALSE(agent.write(test::address_of(stale.data()), ones));
   EXPECT_FALSE(agent.write(wire::packed_address(wire::binding_limit - 1), ones));

@@ -19,12 +19,22 @@ inline bool is_packed(const std::byte* start) {
 /// an address without a binding.
 ByteView hull_of(ByteView packed);
 
-/// As `guarded_copy`, where one of the two sides may be packed.
+/// As `guarded_copy`, from the program's buffer, which may be packed.
 [[nodiscard]] inline bool copy_buffer(std::byte* target, ByteView source) {
   if (is_packed(source.data())) [[unlikely]] {
     return pack(target, source);
   }
-  return is_packed(target) ? unpack(target, source) : guarded_copy(target, source);
+  guard_watch.note_buffer(source.data());
+  return guarded_copy(target, source);
+}
+
+/// The same into the program's buffer.
+[[nodiscard]] inline bool fill_buffer(std::byte* target, ByteView source) {
+  if (is_packed(target)) [[unlikely]] {
+    return unpack(target, source);
+  }
+  guard_watch.note_buffer(target);
+  return guarded_copy(target, source);
 }
 
 }  // namespace orrery::rank

@@ -2,6 +2,7 @@
 
 #include <ucontext.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csetjmp>
 #include <csignal>
@@ -247,7 +248,21 @@ void install_fault_guard() {
   }();
 }
 
+bool is_guard_in_action() {
+  sigset_t blocked;
+  ::pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  return std::ranges::all_of(std::array{SIGSEGV, SIGBUS}, [&](int signal) {
+    struct sigaction action {};
+    ::unwrapped_sigaction(signal, nullptr, &action);
+    // A program that saves and restores the handler with `signal` drops the flag.
+    return ::sigismember(&blocked, signal) == 0 && action.sa_sigaction == on_signal &&
+           (action.sa_flags & SA_SIGINFO) != 0;
+  });
+}
+
 bool guarded_read(ByteView bytes, const std::function<void()>& read) {
+  guard_watch.note_buffer(bytes.data());
+  if (!guard_watch.allows(bytes, Use::read)) return false;
   Reading own{bytes};
   if (sigsetjmp(own.escape, 0) != 0) {
     reading = nullptr;

@@ -18,6 +18,7 @@ inline bool is_usable(ByteView bytes, Use use) {
   if (is_packed(bytes.data())) [[unlikely]] {
     return touch_blocks(bytes, use);
   }
+  guard_watch.note_buffer(bytes.data());
   return is_plausible(bytes) && guarded_touch(bytes, use);
 }
 

@@ -47,7 +47,7 @@ bool may_have_absent_page(wire::Extent buffer) {
 }
 
 bool copy_to(std::uint64_t address, ByteView bytes) {
-  return copy_buffer(reinterpret_cast<std::byte*>(address), bytes);
+  return fill_buffer(reinterpret_cast<std::byte*>(address), bytes);
 }
 
 }  // namespace

@@ -1,19 +1,11 @@
 #include "rank/session/status_writer.hpp"
 
-#include <ctime>
-
+#include "base/coarse_clock.hpp"
 #include "rank/api/errors.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::rank {
 namespace {
-
-/// It lags the steady clock by a few milliseconds, and takes a fifth of the time to read.
-Instant coarse_now() {
-  timespec now{};
-  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
-  return Instant(now.tv_sec * 1s + now.tv_nsec * 1ns);
-}
 
 ipc::ListedReceive entry_for(const wire::ReceiveCommand& command) {
   return {.is_waiting = 1,
