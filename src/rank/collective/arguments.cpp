@@ -61,7 +61,9 @@ class Checker {
   }
   /// A collective's own copies have no guard.
   [[nodiscard]] bool is_good(ByteView buffer, Use use) const {
-    return is_backed(group_.session().memory_map(), buffer, use);
+    const Session& session = group_.session();
+    return is_backed(session.memory_map(), buffer, use) &&
+           (buffer.size() <= touching_limit || !session.guard_pages().lie_in(buffer));
   }
 
   Refusal check_group() {

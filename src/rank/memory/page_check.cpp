@@ -3,8 +3,6 @@
 namespace orrery::rank {
 namespace {
 
-/// Up to this length, it is cheaper to touch each page than to ask the kernel about the range.
-constexpr std::size_t touching_limit = 2 * page_bytes;
 /// The same where asking locks the address space, which the agent's copies need too.
 constexpr std::size_t locking_limit = 256 * kibibyte;
 

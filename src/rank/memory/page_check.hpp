@@ -7,6 +7,9 @@
 
 namespace orrery::rank {
 
+/// Up to this length, it is cheaper to touch each page than to ask the kernel about the range.
+inline constexpr std::size_t touching_limit = 2 * page_bytes;
+
 /// Rules out the commonest mistakes, a null pointer and a negative length, without a signal.
 inline bool is_plausible(ByteView bytes) {
   const auto start = reinterpret_cast<std::uintptr_t>(bytes.data());

@@ -21,6 +21,7 @@
 #include "rank/memory/copy_budget.hpp"
 #include "rank/memory/copy_pool.hpp"
 #include "rank/memory/courier_buffers.hpp"
+#include "rank/memory/guard_pages.hpp"
 #include "rank/session/attachment.hpp"
 #include "rank/session/background_work.hpp"
 #include "rank/session/buffered_sends.hpp"
@@ -92,6 +93,7 @@ class Session final : ReportSink, TaskSink {
   [[nodiscard]] bool is_successor() { return restarted_ || !identity().address.agent.original(); }
   [[nodiscard]] const wire::JobTable& job() const { return job_; }
   [[nodiscard]] const ipc::MemoryMap& memory_map() const { return memory_map_; }
+  [[nodiscard]] const GuardPages& guard_pages() const { return guard_pages_; }
   [[nodiscard]] Members& world() { return *world_; }
 
   // Commands (session_commands.cpp). Each request returned belongs to a handle.
@@ -391,6 +393,7 @@ class Session final : ReportSink, TaskSink {
   CourierBuffers courier_buffers_;
   PackedRequests packed_;
   const ipc::MemoryMap memory_map_ = ipc::MemoryMap::of_this_process();
+  GuardPages guard_pages_;
 
   TaskQueue tasks_;
   Sightings sightings_;
