@@ -264,29 +264,41 @@ void Hub::hand_out_table_if_all_are_here() {
   if (std::ranges::any_of(seats_, [](const Member* seat) { return !seat->link->socket(); })) return;
   const auto job = random_value<std::uint64_t>();
   wire::JobTable table{.settings = plan_.settings};
+  const bool uses_ipv4 = prefers_ipv4();
   for (const Member* member : seats_) {
     wire::AgentId& agent_id = table.machines.emplace_back(member->join->agent_id);
     agent_id.job = job;
+    agent_id.address = member->join->address_in(uses_ipv4).value_or(agent_id.address);
     for (std::uint16_t slot = 0; slot < member->join->ranks; ++slot) {
       table.ranks.push_back({agent_id.machine, {slot}});
     }
   }
   wire::NetworkAddress& first = table.machines[0].address;
-  if (bootstrap::is_wildcard(first)) first.host = own_address().host;
+  if (bootstrap::is_wildcard(first)) first.host = own_address(uses_ipv4).host;
   state_ = State::running;
   if (acceptor_) acceptor_->end_meeting();
   broadcast({.kind = Message::Kind::table, .body = table.encode()});
 }
 
-/// The address at which the other machines reached this one. Those that can do so prefer IPv6, so
-/// one that has come by IPv4 may have nothing else.
-wire::NetworkAddress Hub::own_address() const {
+/// The job keeps to IPv6 only if a machine has nothing else, or if all have come that way.
+bool Hub::prefers_ipv4() const {
+  bool has_come_by_ipv4 = false;
+  for (const Member* member : seats_) {
+    if (member->local) continue;
+    if (!member->join->address_in(true)) return false;
+    has_come_by_ipv4 |= os::is_ipv4(member->join->agent_id.address);
+  }
+  return has_come_by_ipv4;
+}
+
+/// An address at which the other machines reached this one, if possible in that family.
+wire::NetworkAddress Hub::own_address(bool ipv4) const {
   std::optional<wire::NetworkAddress> found;
   for (const Member* member : seats_) {
     if (member->local) continue;
     const auto address = os::local_address(member->link->socket());
     if (!address || os::is_loopback(*address)) continue;
-    if (os::is_ipv4(*address)) return *address;
+    if (os::is_ipv4(*address) == ipv4) return *address;
     if (!found) found = *address;
   }
   return found.value_or(bootstrap::loopback_address());

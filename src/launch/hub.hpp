@@ -70,7 +70,8 @@ class Hub {
   void seat(Member& member, ByteView body);
   void unseat(Member& member);
   void hand_out_table_if_all_are_here();
-  [[nodiscard]] wire::NetworkAddress own_address() const;
+  [[nodiscard]] bool prefers_ipv4() const;
+  [[nodiscard]] wire::NetworkAddress own_address(bool ipv4) const;
   void give_up_meeting();
 
   void note(const Failure& failure);

@@ -79,6 +79,11 @@ wire::TeamNews Message::as_team_news() const {
   return news && news->fate <= wire::TeamFate::finished ? *news : wire::TeamNews{};
 }
 
+std::optional<wire::NetworkAddress> Join::address_in(bool ipv4) const {
+  if (os::is_ipv4(agent_id.address) == ipv4) return agent_id.address;
+  return alternative.port != 0 ? std::optional{alternative} : std::nullopt;
+}
+
 Frame encode(const Message& message) {
   const Header header{message.kind, message.status, message.at};
   auto frame = std::make_shared<std::vector<std::byte>>(sizeof(wire::RecordHeader) +

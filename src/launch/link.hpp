@@ -44,11 +44,16 @@ struct Message {
 };
 
 struct Join {
+  /// Where the agent can listen in IPv4, or else in IPv6.
+  [[nodiscard]] std::optional<wire::NetworkAddress> address_in(bool ipv4) const;
+
   wire::AgentId agent_id;  ///< The hub fills in the job.
   std::uint32_t machines = 0;
   std::uint32_t ranks = 0;
   SharedSettings settings;
-  std::uint32_t unused = 0;
+  /// Where the agent could listen instead, in the other family. The port is 0 if nowhere.
+  wire::NetworkAddress alternative;
+  std::uint16_t unused = 0;
 };
 
 /// An encoded message, shared by all the links that it goes out on.

@@ -66,14 +66,33 @@ Outcome<std::pair<bootstrap::AgentPost, wire::AgentId>> open_post(const JobPlan&
   return std::pair{std::move(*post), agent_id};
 }
 
+/// A post in the other family of the meeting's name, if this host has a route there.
+std::optional<bootstrap::AgentPost> open_alternative(const JobPlan& plan, wire::MachineId machine,
+                                                     const wire::NetworkAddress& reachable) {
+  if (plan.listen || plan.hosts_meeting()) return std::nullopt;
+  for (const wire::NetworkAddress& contact : plan.contacts) {
+    if (os::is_ipv4(contact) == os::is_ipv4(reachable)) continue;
+    auto opened = os::dial(contact)
+                      .and_then(os::local_address)
+                      .and_then([&](const wire::NetworkAddress& own) {
+                        return open_post(plan, machine, own);
+                      });
+    if (opened) return std::move(opened->first);
+  }
+  return std::nullopt;
+}
+
 tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine,
                                  Outcome<std::unique_ptr<Uplink>> hub,
                                  const wire::NetworkAddress& reachable) {
   if (!hub) return failed(hub.error());
   auto opened = open_post(plan, machine, reachable);
   if (!opened) return failed(opened.error());
-  const Join join{opened->second, static_cast<std::uint32_t>(plan.options.machines),
-                  static_cast<std::uint32_t>(plan.options.ranks_per_machine), plan.settings};
+  auto alternative = open_alternative(plan, machine, reachable);
+  const Join join{
+      opened->second, static_cast<std::uint32_t>(plan.options.machines),
+      static_cast<std::uint32_t>(plan.options.ranks_per_machine), plan.settings,
+      alternative ? alternative->new_agent_id(machine).address : wire::NetworkAddress{}};
   (*hub)->send(
       {.kind = Message::Kind::join, .body = {bytes_of(join).begin(), bytes_of(join).end()}});
 
@@ -87,7 +106,9 @@ tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine,
   auto table = wire::JobTable::decode(answer->body);
   if (!table) return failed(table.error());
   if (table->machines.size() != join.machines) return failed("the meeting gave a wrong table");
-  return Seat{std::move(opened->first), std::move(*table), std::move(*hub)};
+  const bool has_moved = alternative && table->machines[machine.value].address == join.alternative;
+  return Seat{std::move(has_moved ? *alternative : opened->first), std::move(*table),
+              std::move(*hub)};
 }
 
 Outcome<wire::JobTable> fetch_table(const Descriptor& agent) {
