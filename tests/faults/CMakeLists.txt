@@ -27,3 +27,6 @@ orrery_tests(faults faults_checker faults_client)
 add_test(NAME TeamChecker.FindsPlantedViolations
          COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/injector/team_checker_test.py)
 set_tests_properties(TeamChecker.FindsPlantedViolations PROPERTIES LABELS faults)
+add_test(NAME Injector.SaysWhenItWasStarved
+         COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/injector/faults_test.py)
+set_tests_properties(Injector.SaysWhenItWasStarved PROPERTIES LABELS faults)
