@@ -8,6 +8,10 @@
 namespace orrery::rank {
 
 std::byte* CopyPool::take(std::size_t length) {
+  if (std::byte* copy = length >= shortest_long_copy ? long_copies_.take(length) : nullptr) {
+    if (would_hold_too_much(0)) free_spares();
+    return copy;
+  }
   const std::size_t size_class = class_of(length);
   void* block = spares_[size_class];
   if (block != nullptr) [[likely]] {
@@ -15,7 +19,8 @@ std::byte* CopyPool::take(std::size_t length) {
     spare_bytes_ -= block_bytes(size_class);
     unpoison(block, block_bytes(size_class));
   } else {
-    if (spare_bytes_ + used_ + length > budget_ + budget_ / 4) free_spares();
+    if (would_hold_too_much(length)) free_spares();
+    if (would_hold_too_much(length)) long_copies_.release_if_unused();
     block = ::operator new(block_bytes(size_class), std::nothrow);
     if (block == nullptr) return nullptr;
   }
@@ -24,6 +29,7 @@ std::byte* CopyPool::take(std::size_t length) {
 }
 
 void CopyPool::give_back(ByteSpan block) {
+  if (long_copies_.holds(block)) return long_copies_.give_back(block);
   const std::size_t size_class = class_of(block.size());
   spares_[size_class] = new (block.data()) Spare{spares_[size_class]};
   poison(block.data() + sizeof(Spare), block_bytes(size_class) - sizeof(Spare));
