@@ -4,8 +4,10 @@
 
 **Found by.** The independent test of the fixes for Open MPI's own transports, by a model.
 
-**Cause.** Probably `tell` in supervisor.cpp, which makes a blocking send to each member, also to the dead one.
+**Cause.** `tell` in supervisor.cpp made a blocking send to each member, also to the dead one.
 
-**Fix.** None has been tried. It came with [the fix for shifted collectives](mpi-own-transports-shift-collectives-after-a-failure.md), which stays, as without it such a member's next call always gives wrong values.
+**Fix.** The notices are nonblocking sends, which an `Outbox` keeps. The call waits at most half a second for them to leave. Not waiting at all would leave a notice that needs a new connection until the program's next call.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** After a death, a refused call may take that half second.
+
+**Test.** The case of this name.

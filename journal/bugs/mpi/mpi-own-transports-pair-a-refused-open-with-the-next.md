@@ -6,6 +6,8 @@
 
 **Cause.** `watch_calls` in hook/component.cpp calls `io::watch_refusals` only over Orrery.
 
-**Fix.** None has been tried.
+**Fix.** One `count_call` serves both transports, and the calls on files are watched on both. A collective call on a file whose own communicator has broken fails, since Open MPI ignores the failures of its steps.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** One more function in each collective call on a file.
+
+**Test.** The case of this name.

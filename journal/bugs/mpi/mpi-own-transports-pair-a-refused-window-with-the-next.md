@@ -6,6 +6,8 @@
 
 **Cause.** `select` in osc/component.cpp enters the collective only over Orrery, so the Supervisor never sees that the others have passed the call.
 
-**Fix.** None has been tried.
+**Fix.** The making enters a collective there too, and gives up its messages once the communicator is broken. While a refusal is in doubt it looks out for a loss, so a death still gives an error.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** None that was measured.
+
+**Test.** The case of this name.

@@ -6,6 +6,11 @@
 
 **Cause.** Open MPI returns success for a count of 0 without a message.
 
-**Fix.** None yet. [The fix over Orrery](mpi-count-of-0-at-one-member-shifts-later-collectives.md) needs a roll call that pairs with no other collective, or room for a stamp, and these transports have neither. Treating the call as refused was argued and dropped: each legal empty call would cost n² notices.
+**Fix.** A blocking call that is empty becomes a roll call, by dissemination, whose messages are the Supervisor's notices with the call's number. Some member with a real count gets one of the first round, and breaks the communicator. One that has already freed it says so.
+The other calls [leave out no message](mpi-count-of-0-shifts-calls-whose-blocks-vary.md).
 
-**Test.** The case of this name, which is expected to fail.
+Two other ways were argued and dropped. Treating an empty call as refused costs n² notices for each legal one. The call's number in the tag turns the wrong answer into a hang, and a message that is left over matches again when the tags come round.
+
+**Cost.** An empty blocking collective now takes as long as a barrier, and every member must make it, as over Orrery.
+
+**Test.** The case of this name.

@@ -6,6 +6,9 @@
 
 **Cause.** A member whose receive the Supervisor has cancelled goes on with the algorithm, and sends what it has. `Supervisor::leave` at the receiver looks only at `is_broken`, but notices are read in a progress function of low priority, which need not have run by then.
 
-**Fix.** None has been tried. It came with [the fix for shifted collectives](mpi-own-transports-shift-collectives-after-a-failure.md), which stays, as without it such a member's next call always gives wrong values.
+**Fix.** Once a communicator is broken at a member, that member's blocking collectives send nothing more there. A receiver then waits until it hears of the failure, so a call that succeeds has had only right terms.
+Reading the notices before a call returns was argued and dropped: they travel on another communicator, so nothing orders them before the wrong term.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** On these transports, each send passes through one more function.
+
+**Test.** The case of this name.

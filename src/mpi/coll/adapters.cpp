@@ -78,9 +78,9 @@ Block all_blocks(const void* buffer, int count, MPI_Datatype type, MPI_Comm comm
 int broadcast(void* buffer, int count, MPI_Datatype type, int root, MPI_Comm comm,
               mca_coll_base_module_t* module) {
   const Block block(buffer, count, type);
-  if (root == MPI_PROC_NULL || block.is_empty()) return MPI_SUCCESS;
+  if (block.is_empty()) return MPI_SUCCESS;
   const auto next = inherited(comm).coll_bcast;
-  if (OMPI_COMM_IS_INTER(comm) || ompi_comm_size(comm) < large_communicator) {
+  if (ompi_comm_size(comm) < large_communicator) {
     return next(buffer, count, type, root, comm, module);
   }
   const Packed packed(block);
@@ -212,11 +212,10 @@ int alltoallv(const void* out, const int* out_counts, const int* out_displacemen
 
 }  // namespace
 
-/// Open MPI's broadcast between groups is a message and a broadcast within one, and is sound too.
 void install_adapters(MPI_Comm comm) {
+  if (OMPI_COMM_IS_INTER(comm)) return;
   Table& table = *comm->c_coll;
   table.coll_bcast = broadcast;
-  if (OMPI_COMM_IS_INTER(comm)) return;
   table.coll_ibcast = begin_broadcast;
   table.coll_gather = gather;
   table.coll_scatter = scatter;

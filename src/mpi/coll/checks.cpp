@@ -40,6 +40,7 @@ int checked(Arguments... arguments) {
   constexpr bool blocking = !(std::is_same_v<Arguments, MPI_Request*> || ...);
   constexpr bool persistent = (std::is_same_v<Arguments, MPI_Info> || ...);
   MPI_Comm comm = std::get<MPI_Comm>(std::tuple(arguments...));
+  ++coll::Module::of(comm).entries;
   pml::Messenger& messenger = *pml::Messenger::instance;
   pml::Communicator& home = *pml::Communicator::of(comm);
   if (!messenger.enter_collective(comm, blocking || persistent, is_landmark<entry>) &&
@@ -64,6 +65,7 @@ template <auto entry, typename... Arguments>
 int supervised(Arguments... arguments) {
   constexpr bool blocking = !(std::is_same_v<Arguments, MPI_Request*> || ...);
   MPI_Comm comm = std::get<MPI_Comm>(std::tuple(arguments...));
+  ++coll::Module::of(comm).entries;
   const auto call = coll::Module::of(comm).unsupervised.*entry;
   coll::Supervisor* supervisor = coll::Supervisor::instance;
   if (supervisor == nullptr) return call(arguments...);

@@ -28,43 +28,52 @@ void for_each_peer(MPI_Comm comm, auto visit) {
   }
 }
 
-void send_unless_empty(Schedule& schedule, const Block& block, int to, Channel channel) {
-  if (!block.is_empty()) schedule.send(block, to, channel);
+void send_block(Schedule& schedule, const Block& block, int to, Channel channel) {
+  if (!schedule.leaves_out(block)) schedule.send(block, to, channel);
 }
 
-void receive_unless_empty(Schedule& schedule, const Block& block, int from, Channel channel) {
-  if (!block.is_empty()) schedule.receive(block, from, channel);
+void receive_block(Schedule& schedule, const Block& block, int from, Channel channel) {
+  if (!schedule.leaves_out(block)) schedule.receive(block, from, channel);
 }
 
 void send_to_all(Schedule& schedule, const Layout& out, Channel channel) {
-  for_each_peer(channel.comm,
-                [&](int peer) { send_unless_empty(schedule, out[peer], peer, channel); });
+  for_each_peer(channel.comm, [&](int peer) { send_block(schedule, out[peer], peer, channel); });
 }
 
 void receive_from_all(Schedule& schedule, const Layout& in, Channel channel) {
-  for_each_peer(channel.comm,
-                [&](int peer) { receive_unless_empty(schedule, in[peer], peer, channel); });
+  for_each_peer(channel.comm, [&](int peer) { receive_block(schedule, in[peer], peer, channel); });
 }
 
 /// Each group's leader collects the other group's blocks without their gaps, and broadcasts them.
 void allgather_between_groups(Schedule& schedule, const Block& part, const Layout& all) {
   MPI_Comm comm = schedule.comm();
   const Channel channel = schedule.ordered_channel();
-  send_unless_empty(schedule, part, 0, channel);
+  send_block(schedule, part, 0, channel);
   std::vector<std::size_t> starts{0};
   for (int peer = 0; peer < peer_count(comm); ++peer) {
     starts.push_back(starts.back() + all[peer].bytes());
   }
-  if (starts.back() == 0) return;
   const Block packed = schedule.scratch(starts.back());
   const auto packed_part = [&](int peer) { return packed.items(starts[peer], all[peer].bytes()); };
   if (comm->c_my_rank == 0) {
-    for_each_peer(
-        comm, [&](int peer) { receive_unless_empty(schedule, packed_part(peer), peer, channel); });
+    for_each_peer(comm,
+                  [&](int peer) { receive_block(schedule, packed_part(peer), peer, channel); });
     schedule.wait();
   }
   broadcast_by_tree(schedule, packed, 0, schedule.reserve_channel(comm->c_local_comm));
   for_each_peer(comm, [&](int peer) { schedule.copy(packed_part(peer), all[peer]); });
+}
+
+void broadcast_through_leader(Schedule& schedule, const Block& data, int root) {
+  MPI_Comm comm = schedule.comm();
+  const Channel across = schedule.ordered_channel();
+  if (root == MPI_PROC_NULL) return;
+  if (root == MPI_ROOT) return schedule.send(data, 0, across);
+  if (comm->c_my_rank == 0) {
+    schedule.receive(data, root, across);
+    schedule.wait();
+  }
+  broadcast_by_tree(schedule, data, 0, schedule.reserve_channel(comm->c_local_comm));
 }
 
 /// In round r, the ranks whose numbers add up to r swap their blocks. So a member needs a copy of
@@ -85,7 +94,7 @@ void alltoall_in_place(Schedule& schedule, const Layout& blocks) {
   for (int round = 0; round < size; ++round) {
     const int peer = (round + size - comm->c_my_rank) % size;
     const Block block = blocks[peer];
-    if (peer == comm->c_my_rank || block.is_empty()) continue;
+    if (peer == comm->c_my_rank || schedule.leaves_out(block)) continue;
     const Block packed = room.items(0, block.bytes());
     schedule.copy(block, packed);
     schedule.receive(block, peer, channel);
@@ -135,7 +144,7 @@ void gather(Schedule& schedule, const Block& part, const Layout& all, int root) 
                               ? Channel{schedule.comm(), MCA_COLL_BASE_TAG_GATHER}
                               : schedule.ordered_channel();
   if (root == MPI_PROC_NULL) return;
-  if (!is_root(channel.comm, root)) return send_unless_empty(schedule, part, root, channel);
+  if (!is_root(channel.comm, root)) return send_block(schedule, part, root, channel);
   receive_from_all(schedule, all, channel);
   if (root != MPI_ROOT && part.buffer != MPI_IN_PLACE) schedule.copy(part, all[root]);
 }
@@ -143,7 +152,7 @@ void gather(Schedule& schedule, const Block& part, const Layout& all, int root) 
 void scatter(Schedule& schedule, const Layout& all, const Block& part, int root) {
   const Channel channel = schedule.ordered_channel();
   if (root == MPI_PROC_NULL) return;
-  if (!is_root(channel.comm, root)) return receive_unless_empty(schedule, part, root, channel);
+  if (!is_root(channel.comm, root)) return receive_block(schedule, part, root, channel);
   send_to_all(schedule, all, channel);
   if (root != MPI_ROOT && part.buffer != MPI_IN_PLACE) schedule.copy(all[root], part);
 }
@@ -155,31 +164,35 @@ void allgather(Schedule& schedule, const Block& part, const Layout& all) {
   const Block own = all[comm->c_my_rank];
   const Block source = part.buffer == MPI_IN_PLACE ? own : part;
   receive_from_all(schedule, all, channel);
-  for_each_peer(comm, [&](int peer) { send_unless_empty(schedule, source, peer, channel); });
+  for_each_peer(comm, [&](int peer) { send_block(schedule, source, peer, channel); });
   schedule.copy(source, own);
 }
 
 void alltoall(Schedule& schedule, const Layout& out, const Layout& in) {
   if (out.is_in_place()) return alltoall_in_place(schedule, in);
-  const Channel channel = schedule.ordered_channel();
+  // The messages of a request have no stamp, so its tag keeps them apart. Empty ones also spare a
+  // member the wait for a block that was wrongly left out, but they link every two machines.
+  constexpr int most_linked_members = 64;
+  const Channel channel = schedule.reserve_channel(schedule.comm());
+  if (!schedule.is_blocking() && !in.has_one_length() &&
+      peer_count(channel.comm) <= most_linked_members)
+    schedule.keep_empty_blocks();
   receive_from_all(schedule, in, channel);
   send_to_all(schedule, out, channel);
   const int rank = channel.comm->c_my_rank;
   if (OMPI_COMM_IS_INTRA(channel.comm)) schedule.copy(out[rank], in[rank]);
 }
 
-/// Open MPI returns early from a call whose blocks have one length, if that is zero. In the other
-/// calls even an empty block is a message, as there, so a receiver may offer more than is sent.
+/// Even an empty block is a message. Where the blocks vary, a receiver may offer more than is sent,
+/// as in Open MPI.
 void exchange_with_neighbours(Schedule& schedule, const Layout& out, const Layout& in) {
   const Channel channel = schedule.ordered_channel();
-  const auto is_message = [&](const Layout& blocks, int index, int rank) {
-    return rank != MPI_PROC_NULL && !(in.has_one_length() && blocks[index].is_empty());
-  };
+  const auto receive = in.has_one_length() ? &Schedule::receive : &Schedule::receive_at_most;
   for_each_neighbour(channel.comm, false, [&](int index, int rank) {
-    if (is_message(in, index, rank)) schedule.receive(in[index], rank, channel);
+    if (rank != MPI_PROC_NULL) (schedule.*receive)(in[index], rank, channel);
   });
   for_each_neighbour(channel.comm, true, [&](int index, int rank) {
-    if (is_message(out, index, rank)) schedule.send(out[index], rank, channel);
+    if (rank != MPI_PROC_NULL) schedule.send(out[index], rank, channel);
   });
 }
 
@@ -198,10 +211,14 @@ void broadcast_by_tree(Schedule& schedule, const Block& data, int root, Channel 
 
 void broadcast(Schedule& schedule, void* buffer, int count, MPI_Datatype type, int root) {
   const Block data(buffer, count, type);
-  if (OMPI_COMM_IS_INTER(schedule.comm())) {
+  MPI_Comm comm = schedule.comm();
+  if (OMPI_COMM_IS_INTRA(comm)) {
+    if (!schedule.leaves_out_call(data))
+      broadcast_by_tree(schedule, data, root, schedule.reserve_channel(comm));
+  } else if (schedule.is_blocking()) {
+    broadcast_through_leader(schedule, data, root);
+  } else {
     scatter(schedule, Layout::repeated(buffer, count, type), data, root);
-  } else if (!data.is_empty()) {
-    broadcast_by_tree(schedule, data, root, schedule.reserve_channel(schedule.comm()));
   }
 }
 

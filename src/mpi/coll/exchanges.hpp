@@ -1,7 +1,7 @@
 // Algorithms for the collectives that only move data.
 //
 // Each block goes straight to its receiver, in the datatypes that the two ends have named. Whether
-// a block is sent at all depends on its length in bytes, which both ends know.
+// a block is sent at all may depend on its length in bytes, which both ends know.
 #pragma once
 
 #include "mpi/coll/layout.hpp"

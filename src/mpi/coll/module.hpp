@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <map>
+#include <set>
 
 #include "mpi/open_mpi.hpp"
 #include "mpi/pml/skipped_calls.hpp"
@@ -18,10 +19,23 @@ struct Standing {
     return ompi_comm_size(comm) + ompi_comm_remote_size(comm);
   }
 
+  /// A roll call takes all its notices before it ends, so one that is left is for a call that had
+  /// something to move here.
+  [[nodiscard]] bool has_missed_roll_call() const {
+    return !roll_calls.empty() && roll_calls.begin()->first <= counted_calls - (is_empty ? 1 : 0);
+  }
+
   MPI_Comm comm = nullptr;
+  std::uint64_t seat = 0;      ///< A hash of its number and its members.
   std::uint64_t identity = 0;  ///< The same at every member.
   pml::SkippedCalls skipped_calls;
-  bool has_skipped_request = false;  ///< Whether any member has skipped a call that doesn't block.
+  /// The program's calls that become a roll call if they are empty, and whether the latest is.
+  std::uint64_t counted_calls = 0;
+  bool is_empty = false;
+  /// The call and the round of each notice that no roll call has taken yet.
+  std::set<std::pair<std::uint64_t, std::uint64_t>> roll_calls;
+  bool has_skipped_request = false;  ///< Whether a call that doesn't block has failed at a member.
+  bool has_own_difference = false;   ///< This member knows that the members' counts differ.
   bool has_differed = false;         ///< By another member's word.
   std::atomic<bool> is_broken = false;
 };
@@ -45,6 +59,8 @@ struct Module : mca_coll_base_module_t {
   /// How many tags have been reserved, for each root that `Schedule::reserve_channel` was given.
   std::map<int, std::uint32_t> reserved_tags;
   Standing standing;
+  /// How often Open MPI has asked for a collective. Only the thread that makes one uses this.
+  std::uint64_t entries = 0;
 };
 
 }  // namespace orrery::mpi::coll

@@ -65,8 +65,7 @@ void swap_between_leaders(Schedule& schedule, const Block& own, const Block& rem
   send_and_wait(schedule, own, 0, channel);
 }
 
-/// The root's fellows take no part, and Open MPI returns early at those whose count is zero. So the
-/// tags are counted for each root.
+/// The root's fellows take no part, so the tags are counted for each root.
 void reduce_between_groups(Schedule& schedule, const Block& terms, const Block& result, MPI_Op op,
                            int root) {
   const Channel across = schedule.reserve_channel(schedule.comm(), root);
@@ -124,7 +123,8 @@ void reduce_scatter_directly(Schedule& schedule, const Block& terms, const Block
   const Channel channel = schedule.ordered_channel();
   const int rank = channel.comm->c_my_rank;
   const int size = ompi_comm_size(channel.comm);
-  std::vector<Block> shares = schedule.scratches_like(result, result.is_empty() ? 0 : size);
+  std::vector<Block> shares =
+      schedule.scratches_like(result, schedule.leaves_out(result) ? 0 : size);
   for (int peer = 0; peer < std::ssize(shares); ++peer) {
     if (peer != rank) schedule.receive(shares[peer], peer, channel);
   }
@@ -133,7 +133,7 @@ void reduce_scatter_directly(Schedule& schedule, const Block& terms, const Block
   for (int peer = 0; peer < size; first += counts[peer++]) {
     const Block share = terms.items(first, counts[peer]);
     if (peer == rank) own = share;
-    if (peer != rank && !share.is_empty()) schedule.send(share, peer, channel);
+    if (peer != rank && !schedule.leaves_out(share)) schedule.send(share, peer, channel);
   }
   if (result.is_empty()) return;
   // The last share is overwritten, so it can't be the program's own terms.
@@ -152,7 +152,7 @@ void reduce_scatter_directly(Schedule& schedule, const Block& terms, const Block
 void reduce(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype type, MPI_Op op,
             int root) {
   const Block result(out, count, type);
-  if (root == MPI_PROC_NULL || result.is_empty()) return;
+  if (root == MPI_PROC_NULL || schedule.leaves_out_call(result)) return;
   const Block terms = terms_of(in, result);
   MPI_Comm comm = schedule.comm();
   if (OMPI_COMM_IS_INTER(comm)) return reduce_between_groups(schedule, terms, result, op, root);
@@ -173,7 +173,7 @@ void reduce(Schedule& schedule, const void* in, void* out, int count, MPI_Dataty
 void allreduce(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype type,
                MPI_Op op) {
   const Block result(out, count, type);
-  if (result.is_empty()) return;
+  if (schedule.leaves_out_call(result)) return;
   const auto algorithm = OMPI_COMM_IS_INTER(schedule.comm()) ? allreduce_between_groups
                                                              : allreduce_by_recursive_doubling;
   algorithm(schedule, terms_of(in, result), result, op);
@@ -187,9 +187,12 @@ void reduce_scatter(Schedule& schedule, const void* in, void* out, const int* co
   const int size = ompi_comm_size(comm);
   const Block terms =
       terms_of(in, Block(out, std::accumulate(counts, counts + size, std::size_t{0}), type));
-  if (terms.is_empty()) return;
+  if (schedule.leaves_out_call(terms)) return;
   const Block result(out, counts[comm->c_my_rank], type);
-  if (OMPI_COMM_IS_INTRA(comm) && (size <= few_ranks || terms.bytes() / size >= long_share)) {
+  // Without a roll call, a member whose counts are wrongly 0 must still go the others' way.
+  const bool has_long_shares =
+      has_roll_call(comm, schedule.is_blocking()) && terms.bytes() / size >= long_share;
+  if (OMPI_COMM_IS_INTRA(comm) && (size <= few_ranks || has_long_shares)) {
     return reduce_scatter_directly(schedule, terms, result, counts, op);
   }
   const Channel local = reserve_local_channel(schedule);
@@ -216,7 +219,7 @@ void reduce_scatter_block(Schedule& schedule, const void* in, void* out, int cou
 /// The partial result passes along the ranks.
 void scan(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype type, MPI_Op op) {
   const Block result(out, count, type);
-  if (result.is_empty()) return;
+  if (schedule.leaves_out_call(result)) return;
   const Channel channel = schedule.reserve_channel(schedule.comm());
   const int rank = channel.comm->c_my_rank;
   schedule.copy(terms_of(in, result), result);
@@ -231,7 +234,7 @@ void scan(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype
 void exscan(Schedule& schedule, const void* in, void* out, int count, MPI_Datatype type,
             MPI_Op op) {
   const Block result(out, count, type);
-  if (result.is_empty()) return;
+  if (schedule.leaves_out_call(result)) return;
   const Channel channel = schedule.reserve_channel(schedule.comm());
   const int rank = channel.comm->c_my_rank;
   const bool is_last = rank + 1 == ompi_comm_size(channel.comm);

@@ -8,6 +8,7 @@
 
 #include "base/invariant.hpp"
 #include "mpi/coll/module.hpp"
+#include "mpi/coll/supervisor.hpp"
 #include "mpi/pml/calls.hpp"
 #include "mpi/pml/waiter.hpp"
 
@@ -39,6 +40,11 @@ Span span_of(const Block& block) {
   return {start, end + 2 * alignment - start};
 }
 
+/// The program's buffer and type for an empty block may be anything.
+Block as_message(const Block& block) {
+  return block.is_empty() ? Block() : block;
+}
+
 int apply(const Block& left, const Block& right, MPI_Op op) {
   const Table& local = *MPI_COMM_SELF->c_coll;
   for (std::size_t done = 0; done < left.count; done += INT_MAX) {
@@ -53,7 +59,14 @@ int apply(const Block& left, const Block& right, MPI_Op op) {
 
 }  // namespace
 
-Schedule::Schedule(MPI_Comm comm, Mode mode) : comm_(comm), mode_(mode) {
+bool has_roll_call(MPI_Comm comm, bool is_blocking) {
+  return OMPI_COMM_IS_INTRA(comm) && (is_blocking || Supervisor::instance == nullptr);
+}
+
+Schedule::Schedule(MPI_Comm comm, Mode mode)
+    : comm_(comm),
+      mode_(mode),
+      keeps_empty_blocks_(OMPI_COMM_IS_INTER(comm) || Supervisor::instance != nullptr) {
   if (mode != Mode::blocking) steps_.reserve(usual_steps);
   posted_.reserve(usual_steps);
   retain(comm);
@@ -98,11 +111,15 @@ std::vector<Block> Schedule::scratches_like(const Block& block, int how_many) {
 }
 
 void Schedule::send(const Block& from, int to, Channel channel) {
-  add({.kind = Step::Kind::send, .peer = to, .from = from, .channel = channel});
+  add({.kind = Step::Kind::send, .peer = to, .from = as_message(from), .channel = channel});
 }
 
 void Schedule::receive(const Block& to, int from, Channel channel) {
-  add({.kind = Step::Kind::receive, .peer = from, .to = to, .channel = channel});
+  add({.kind = Step::Kind::receive, .peer = from, .to = as_message(to), .channel = channel});
+}
+
+void Schedule::receive_at_most(const Block& to, int from, Channel channel) {
+  add({.kind = Step::Kind::receive_at_most, .peer = from, .to = to, .channel = channel});
 }
 
 void Schedule::copy(const Block& from, const Block& to) {
@@ -110,6 +127,7 @@ void Schedule::copy(const Block& from, const Block& to) {
 }
 
 void Schedule::reduce(const Block& left, const Block& right, MPI_Op op) {
+  if (left.is_empty()) return;
   retain(op);
   add({.kind = Step::Kind::reduce, .from = left, .to = right, .op = op});
 }
@@ -173,7 +191,7 @@ bool Schedule::advance() {
 }
 
 int Schedule::finish() {
-  while (!reap()) pml::wait_until_ended(posted_.back());
+  while (!reap()) pml::wait_until_ended(awaited());
   return error_;
 }
 
@@ -187,6 +205,7 @@ int Schedule::take(const Step& step) {
                                 MCA_PML_BASE_SEND_STANDARD, channel.comm, &request);
       break;
     case Step::Kind::receive:
+    case Step::Kind::receive_at_most:
       error = mca_pml.pml_irecv(to.buffer, to.count, to.type, peer, channel.tag, channel.comm,
                                 &request);
       break;
@@ -199,14 +218,17 @@ int Schedule::take(const Step& step) {
     case Step::Kind::reduce: return apply(from, to, op);
     case Step::Kind::wait: return MPI_SUCCESS;
   }
-  if (error == MPI_SUCCESS) posted_.push_back(request);
+  if (error == MPI_SUCCESS)
+    posted_.push_back({request, kind == Step::Kind::receive && !to.is_empty()});
   return error;
 }
 
 bool Schedule::reap() {
-  for (; !posted_.empty() && has_ended(posted_.back()); posted_.pop_back()) {
-    note(posted_.back()->req_status.MPI_ERROR);
-    ompi_request_free(&posted_.back());
+  for (; !posted_.empty() && has_ended(awaited()); posted_.pop_back()) {
+    auto& [request, needs_data] = posted_.back();
+    note(request->req_status.MPI_ERROR);
+    if (needs_data && request->req_status._ucount == 0) note_missing_data();
+    ompi_request_free(&request);
   }
   return posted_.empty();
 }
@@ -217,6 +239,12 @@ void Schedule::note(int error) {
   error_ = error;
   if (has_failed() && pml::Messenger::instance != nullptr)
     pml::Messenger::instance->revoke_collectives(comm_, error);
+}
+
+void Schedule::note_missing_data() {
+  if (has_failed()) return;
+  note(MPI_ERR_ARG);
+  if (Supervisor::instance != nullptr) Supervisor::instance->note_difference(comm_, is_blocking());
 }
 
 }  // namespace orrery::mpi::coll

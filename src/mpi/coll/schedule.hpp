@@ -24,6 +24,10 @@ struct Channel {
   int tag = 0;
 };
 
+/// Whether such a call becomes a roll call if it has nothing to move at any member. Any other takes
+/// all its steps even so, with empty messages.
+bool has_roll_call(MPI_Comm comm, bool is_blocking);
+
 class Schedule {
  public:
   Schedule(MPI_Comm comm, Mode mode);
@@ -33,6 +37,17 @@ class Schedule {
 
   [[nodiscard]] MPI_Comm comm() const { return comm_; }
   [[nodiscard]] bool is_blocking() const { return mode_ == Mode::blocking; }
+  /// If the count at one end of a block is wrongly 0, the other end must not pair with a later
+  /// call. Within a group over Orrery, a stamp or a tag sees to that. Elsewhere an empty block is a
+  /// message too.
+  [[nodiscard]] bool leaves_out(const Block& block) const {
+    return block.is_empty() && !keeps_empty_blocks_;
+  }
+  void keep_empty_blocks() { keeps_empty_blocks_ = true; }
+  /// Whether a roll call takes the place of a call in which each member has such a block.
+  [[nodiscard]] bool leaves_out_call(const Block& block) const {
+    return block.is_empty() && has_roll_call(comm_, is_blocking());
+  }
 
   /// For messages that come before the first wait. Those are posted in the order of the calls, so
   /// all collectives can share one tag, and a member that has nothing to do may skip the call.
@@ -50,7 +65,10 @@ class Schedule {
   std::vector<Block> scratches_like(const Block& block, int how_many);
 
   void send(const Block& from, int to, Channel channel);
+  /// It fails if the message is empty and the block isn't.
   void receive(const Block& to, int from, Channel channel);
+  /// The message may be empty.
+  void receive_at_most(const Block& to, int from, Channel channel);
   void copy(const Block& from, const Block& to);
   /// Replaces each item of `right` by `left op right`. The blocks have the same count and type.
   void reduce(const Block& left, const Block& right, MPI_Op op);
@@ -70,20 +88,25 @@ class Schedule {
   /// communicator's collectives at every member.
   bool advance();
   /// After `advance` has returned false, a message without whose end it can't go on.
-  [[nodiscard]] MPI_Request awaited() const { return posted_.back(); }
+  [[nodiscard]] MPI_Request awaited() const { return posted_.back().request; }
   /// Waits for the messages that have been posted, and returns the error.
   int finish();
   [[nodiscard]] int error() const { return error_; }
 
  private:
   struct Step {
-    enum class Kind { send, receive, copy, reduce, run, wait };
+    enum class Kind { send, receive, receive_at_most, copy, reduce, run, wait };
     Kind kind;
     int peer = 0;
     Block from = {};
     Block to = {};
     Channel channel = {};
     MPI_Op op = nullptr;
+  };
+
+  struct Posted {
+    MPI_Request request;
+    bool needs_data;
   };
 
   void move_to_own_group();
@@ -94,17 +117,19 @@ class Schedule {
   /// Frees the messages that have completed, and returns whether that was all of them.
   bool reap();
   void note(int error);
+  void note_missing_data();
   [[nodiscard]] bool has_failed() const {
     return error_ != MPI_SUCCESS && error_ != MPI_ERR_TRUNCATE;
   }
 
   MPI_Comm comm_;
   Mode mode_;
+  bool keeps_empty_blocks_;
   /// The lists of a collective with a few peers fit in here, which spares it the heap.
   std::array<std::byte, 2048> room_;
   std::pmr::monotonic_buffer_resource lists_{room_.data(), room_.size()};
   std::pmr::vector<Step> steps_{&lists_};
-  std::pmr::vector<MPI_Request> posted_{&lists_};
+  std::pmr::vector<Posted> posted_{&lists_};
   std::pmr::vector<opal_object_t*> retained_{&lists_};
   std::vector<Scratch> scratch_;
   std::function<Request(const Group&)> start_;

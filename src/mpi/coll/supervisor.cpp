@@ -14,18 +14,21 @@
 namespace orrery::mpi::coll {
 namespace {
 
-/// On MPI_COMM_WORLD. None of Open MPI's messages has it.
-constexpr int notice_tag = -6;
-
 Rank own_rank() {
   return Rank{ompi_comm_rank(MPI_COMM_WORLD)};
 }
 
-void tell(const std::vector<Rank>& members, const auto& notice) {
-  for (const Rank member : members) {
-    if (member == own_rank() || member == no_rank) continue;
-    mca_pml.pml_send(&notice, sizeof(notice), MPI_BYTE, member.value, notice_tag,
-                     MCA_PML_BASE_SEND_STANDARD, MPI_COMM_WORLD);
+void note(const Notice& notice, Rank member, Standing& standing) {
+  standing.has_skipped_request |= notice.is_blocking == 0;
+  switch (notice.kind) {
+    case Notice::Kind::skip:
+      standing.skipped_calls.note(notice.skip, member, standing.size());
+      break;
+    case Notice::Kind::roll_call:
+      standing.roll_calls.emplace(notice.skip.ordinal, notice.skip.entered);
+      break;
+    case Notice::Kind::absence: standing.has_own_difference = true; break;
+    case Notice::Kind::difference: standing.has_differed = true; break;
   }
 }
 
@@ -40,12 +43,12 @@ void Supervisor::add(MPI_Comm comm, Module& module) {
   const Held held(instance->lock_);
   Standing& standing = module.standing;
   standing.comm = comm;
+  standing.seat = seat;
   standing.identity = seat + instance->generations_.next(seat);
   instance->standings_[standing.identity] = &standing;
   while (const auto early = instance->early_notices_.extract(standing.identity)) {
     const auto& [notice, member] = early.mapped();
-    standing.has_skipped_request |= notice.is_blocking == 0;
-    if (notice.skip.ordinal != 0) standing.skipped_calls.note(notice.skip, member, standing.size());
+    note(notice, member, standing);
   }
 }
 
@@ -63,6 +66,8 @@ void Supervisor::remove(const Module& module) {
     mca_pml.pml_irecv = instance->transport_.pml_irecv;
     mca_pml.pml_irecv_init = instance->transport_.pml_irecv_init;
     mca_pml.pml_recv = instance->transport_.pml_recv;
+    mca_pml.pml_isend = instance->transport_.pml_isend;
+    mca_pml.pml_send = instance->transport_.pml_send;
   }
   delete std::exchange(instance, nullptr);
 }
@@ -73,6 +78,8 @@ void Supervisor::start() {
     mca_pml.pml_irecv = make_receive<&Transport::pml_irecv>;
     mca_pml.pml_irecv_init = make_receive<&Transport::pml_irecv_init>;
     mca_pml.pml_recv = receive;
+    mca_pml.pml_isend = begin_send;
+    mca_pml.pml_send = send;
   }
   listen();
   opal_progress_register_lp(progress);
@@ -98,17 +105,65 @@ bool Supervisor::leave(MPI_Comm comm) {
 }
 
 /// The argument that was refused may be the communicator.
-void Supervisor::skip(MPI_Comm comm, bool is_landmark, bool is_blocking) {
+void Supervisor::skip(MPI_Comm comm, bool is_landmark, bool is_blocking,
+                      std::optional<std::uint64_t> calls) {
   Held held(lock_);
   const auto found =
       std::ranges::find(standings_, comm, [](auto entry) { return entry.second->comm; });
   if (found == standings_.end() || found->second->is_broken) return;
-  const Notice notice{found->second->skipped_calls.make_own(found->first, is_landmark),
-                      is_blocking ? 1U : 0U};
-  held.unlock();
-  tell(pml::members_of(comm), notice);
-  held.lock();
-  take(notice, own_rank(), held);
+  Standing& standing = *found->second;
+  if (calls && *calls != standing.skipped_calls.calls()) return;
+  const Notice notice{Notice::Kind::skip, is_blocking ? 1U : 0U, standing.seat,
+                      standing.skipped_calls.make_own(standing.identity, is_landmark)};
+  note(notice, own_rank(), standing);
+  tell(pml::members_of(comm), notice, held);
+  judge(standing, held);
+}
+
+bool Supervisor::is_in_doubt(MPI_Comm comm) {
+  const Held held(lock_);
+  const Standing& standing = Module::of(comm).standing;
+  return !standing.is_broken && standing.skipped_calls.is_in_doubt();
+}
+
+void Supervisor::count(MPI_Comm comm, bool is_empty) {
+  const Held held(lock_);
+  Standing& standing = Module::of(comm).standing;
+  ++standing.counted_calls;
+  standing.is_empty = is_empty;
+}
+
+/// By dissemination. The first round goes round the ring, so if the call is empty at only some
+/// members, one of the others hears of it.
+bool Supervisor::call_roll(MPI_Comm comm) {
+  Standing& standing = Module::of(comm).standing;
+  const int size = ompi_comm_size(comm);
+  for (int distance = 1; distance < size && !standing.is_broken; distance *= 2) {
+    const int next = (ompi_comm_rank(comm) + distance) % size;
+    const auto next_in_world =
+        static_cast<int>(ompi_group_get_proc_name(comm->c_local_group, next).vpid);
+    const pml::Skip round{standing.identity, standing.counted_calls,
+                          static_cast<std::uint64_t>(distance)};
+    const Notice notice{.kind = Notice::Kind::roll_call, .seat = standing.seat, .skip = round};
+    if (transport_.pml_send(&notice, sizeof(notice), MPI_BYTE, next_in_world, notice_tag,
+                            MCA_PML_BASE_SEND_STANDARD, MPI_COMM_WORLD) != OMPI_SUCCESS) {
+      return false;
+    }
+    for (; !standing.is_broken; opal_progress()) {
+      progress();
+      const Held held(lock_);
+      if (standing.roll_calls.erase({round.ordinal, round.entered}) != 0) break;
+    }
+  }
+  return !standing.is_broken;
+}
+
+void Supervisor::note_difference(MPI_Comm comm, bool is_blocking) {
+  Held held(lock_);
+  Standing& standing = Module::of(comm).standing;
+  standing.has_own_difference = true;
+  standing.has_skipped_request |= !is_blocking;
+  judge(standing, held);
 }
 
 int Supervisor::progress() {
@@ -143,6 +198,27 @@ int Supervisor::receive(void* buffer, std::size_t count, MPI_Datatype type, int 
   return error;
 }
 
+/// A member whose receive has been cancelled goes on with the algorithm. What it would send from
+/// then on is wrong, and the receiver may not have heard of the failure yet.
+int Supervisor::begin_send(const void* buffer, std::size_t count, MPI_Datatype type, int to,
+                           int tag, mca_pml_base_send_mode_t mode, MPI_Comm comm,
+                           MPI_Request* request) {
+  if (!instance->is_void(tag, comm))
+    return instance->transport_.pml_isend(buffer, count, type, to, tag, mode, comm, request);
+  *request = &ompi_request_empty;
+  return OMPI_SUCCESS;
+}
+
+int Supervisor::send(const void* buffer, std::size_t count, MPI_Datatype type, int to, int tag,
+                     mca_pml_base_send_mode_t mode, MPI_Comm comm) {
+  if (instance->is_void(tag, comm)) return OMPI_SUCCESS;
+  return instance->transport_.pml_send(buffer, count, type, to, tag, mode, comm);
+}
+
+bool Supervisor::is_void(int tag, MPI_Comm comm) const {
+  return pml::is_stamped(tag) && std::ranges::count(broken_, comm) != 0;
+}
+
 void Supervisor::listen() {
   transport_.pml_irecv(&incoming_, sizeof(incoming_), MPI_BYTE, MPI_ANY_SOURCE, notice_tag,
                        MPI_COMM_WORLD, &listening_);
@@ -163,7 +239,7 @@ void Supervisor::cancel_receives() {
   for (MPI_Request request : receives_) {
     const auto& details = *reinterpret_cast<const mca_pml_base_request_t*>(request);
     if (request->req_state == OMPI_REQUEST_ACTIVE && !has_ended(request) &&
-        pml::is_stamped(details.req_tag) && std::ranges::count(broken_, details.req_comm) != 0) {
+        is_void(details.req_tag, details.req_comm)) {
       ompi_request_cancel(request);
     }
   }
@@ -184,38 +260,49 @@ void Supervisor::drop_messages() {
   }
 }
 
+void Supervisor::tell(std::span<const Rank> members, const Notice& notice, Held& held) {
+  held.unlock();
+  outbox_.post(members, notice);
+  outbox_.flush();
+  held.lock();
+}
+
 void Supervisor::take(const Notice& notice, Rank member, Held& held) {
-  const auto found = standings_.find(notice.skip.communicator);
-  if (found == standings_.end()) {
-    early_notices_.emplace(notice.skip.communicator, std::pair(notice, member));
-    return;
+  const std::uint64_t identity = notice.skip.communicator;
+  if (const auto found = standings_.find(identity); found != standings_.end()) {
+    note(notice, member, *found->second);
+    return judge(*found->second, held);
   }
-  Standing& standing = *found->second;
-  standing.has_skipped_request |= notice.is_blocking == 0;
-  standing.has_differed |= notice.skip.ordinal == 0;
-  if (!standing.has_differed) standing.skipped_calls.note(notice.skip, member, standing.size());
-  judge(standing, held);
+  const bool is_to_come =
+      static_cast<std::uint16_t>(identity - notice.seat) == generations_.peek(notice.seat);
+  if (is_to_come) {
+    early_notices_.emplace(identity, std::pair(notice, member));
+  } else if (notice.kind == Notice::Kind::roll_call) {
+    tell({&member, 1}, {Notice::Kind::absence, 1, notice.seat, notice.skip}, held);
+  }
 }
 
 void Supervisor::judge(Standing& standing, Held& held) {
+  const bool counts_differ = standing.has_own_difference || standing.has_missed_roll_call();
   if (standing.is_broken ||
-      (!standing.has_differed && standing.skipped_calls.deserter() == no_rank))
+      (!counts_differ && !standing.has_differed && standing.skipped_calls.deserter() == no_rank)) {
     return;
+  }
   MPI_Comm comm = standing.comm;
+  const char* reason = counts_differ ? "the members' counts differ in a collective"
+                                     : "a collective call was refused at only some members";
   if (standing.has_skipped_request || ompi_mpi_thread_multiple || OMPI_COMM_IS_INTER(comm)) {
-    opal_output(0,
-                "orrery: a collective call was refused at only some members, and on Open MPI's own "
-                "transports the job can't go on");
+    opal_output(0, "orrery: %s, and on Open MPI's own transports the job can't go on", reason);
     ompi_mpi_abort(MPI_COMM_WORLD, MPI_ERR_OTHER);
   }
+  if (counts_differ) opal_output(0, "orrery: %s", reason);
   standing.is_broken = true;
   // Its number is never used again, so no later communicator gets what is left of its messages.
   OBJ_RETAIN(comm);
   broken_.push_back(comm);
   if (standing.has_differed) return;
-  const Notice notice{{standing.identity, 0, 0}, 1};
-  held.unlock();
-  tell(pml::members_of(comm), notice);
+  tell(pml::members_of(comm),
+       {Notice::Kind::difference, 1, standing.seat, {standing.identity, 0, 0}}, held);
 }
 
 }  // namespace orrery::mpi::coll

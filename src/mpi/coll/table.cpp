@@ -15,13 +15,16 @@ namespace {
 
 /// A predefined operator takes only predefined datatypes, which Open MPI's reductions get right.
 /// Its persistent collectives never end, though, if Orrery refuses their first message for a loss.
+/// And they don't notice a member whose count is wrongly 0, unless a roll call does.
 template <auto entry, auto own, typename... Arguments>
 int choose_by_operator(Arguments... arguments) {
-  MPI_Op op = std::get<MPI_Op>(std::tuple(arguments...));
+  const std::tuple all(arguments...);
+  constexpr bool is_blocking = !(std::is_same_v<Arguments, MPI_Request*> || ...);
   const bool may_hang =
       (std::is_same_v<Arguments, MPI_Info> || ...) && pml::Messenger::instance != nullptr;
-  return orrery_is_predefined_operator(op) && !may_hang ? call_inherited<entry>(arguments...)
-                                                        : own(arguments...);
+  const bool is_sound = orrery_is_predefined_operator(std::get<MPI_Op>(all)) && !may_hang &&
+                        has_roll_call(std::get<MPI_Comm>(all), is_blocking);
+  return is_sound ? call_inherited<entry>(arguments...) : own(arguments...);
 }
 
 template <auto entry, auto own>
@@ -64,11 +67,17 @@ void share_reductions(Table& table) {
   ORRERY_SHARE(reduce_scatter_block);
 }
 
-void mend_within_group(Table& table) {
+void mend_within_group(Table& table, MPI_Comm comm) {
   table.coll_ibarrier = call_inherited<&Table::coll_ibarrier>;
   table.coll_barrier_init = call_inherited<&Table::coll_barrier_init>;
   if (pml::Messenger::instance != nullptr)
     table.coll_barrier_init = Entries<barrier_within_group>::persistent;
+  if (!has_roll_call(comm, false)) {
+    // Open MPI leaves out the empty blocks of these, and its messages have no stamp.
+    table.coll_ibcast = Entries<broadcast>::nonblocking;
+    table.coll_scatterv = Entries<Varying::scatter>::blocking;
+    table.coll_alltoallv = Entries<Varying::alltoall>::blocking;
+  }
   ORRERY_SHARE(scan);
   ORRERY_SHARE(exscan);
   ORRERY_TAKE_ALL(neighbor_allgather, Plain::neighbor_allgather);
@@ -89,9 +98,9 @@ void mend_between_groups(Table& table) {
   table.coll_alltoall = Entries<Plain::alltoall>::blocking;
   table.coll_alltoallv = Entries<Varying::alltoall>::blocking;
   ORRERY_TAKE_REQUESTS(barrier, barrier_between_groups);
-  table.coll_ibcast = Entries<broadcast>::nonblocking;
-  ORRERY_TAKE_REQUESTS(reduce, reduce);
-  ORRERY_TAKE_REQUESTS(allreduce, allreduce);
+  ORRERY_TAKE_ALL(bcast, broadcast);
+  ORRERY_TAKE_ALL(reduce, reduce);
+  ORRERY_TAKE_ALL(allreduce, allreduce);
   ORRERY_TAKE_ALL(reduce_scatter, reduce_scatter);
   ORRERY_TAKE_ALL(reduce_scatter_block, reduce_scatter_block);
 }
@@ -104,7 +113,7 @@ void mend_collectives(MPI_Comm comm, Module& module) {
   install_adapters(comm);
   take_exchanges(table);
   share_reductions(table);
-  OMPI_COMM_IS_INTER(comm) ? mend_between_groups(table) : mend_within_group(table);
+  OMPI_COMM_IS_INTER(comm) ? mend_between_groups(table) : mend_within_group(table, comm);
   if (pml::Messenger::instance != nullptr && OMPI_COMM_IS_INTRA(comm) && ompi_comm_size(comm) > 1)
     route_to_orrery(table, module);
 }

@@ -2,6 +2,7 @@
 
 // These need the configuration that the header above has brought in.
 #include <ompi/errhandler/errhandler.h>
+#include <ompi/runtime/mpiruntime.h>
 #if OMPI_MAJOR_VERSION < 5
 #include <mpi-ext.h>
 #endif
@@ -11,22 +12,21 @@
 
 #include "mpi/coll/request.hpp"
 #include "mpi/coll/roll_call.hpp"
-#include "mpi/coll/supervisor.hpp"
 #include "mpi/exports.hpp"
 
 namespace orrery::mpi::coll {
 namespace {
 
 // Each of these says whether a call on an intracommunicator has nothing to move at any member. It
-// is given arguments that Open MPI has accepted.
+// may be given arguments that Open MPI is about to refuse.
 
 bool is_empty(int count, MPI_Datatype type) {
-  return count == 0 || type->super.size == 0;
+  return count == 0 || (type != nullptr && type->super.size == 0);
 }
 
 bool are_empty(const int* counts, MPI_Datatype type, MPI_Comm comm) {
-  return std::all_of(counts, counts + ompi_comm_size(comm),
-                     [&](int count) { return is_empty(count, type); });
+  return counts != nullptr && std::all_of(counts, counts + ompi_comm_size(comm),
+                                          [&](int count) { return is_empty(count, type); });
 }
 
 constexpr auto no_data = [](void*, int count, MPI_Datatype type, auto...) {
@@ -55,14 +55,20 @@ constexpr auto no_blocks = [](const void*, int, MPI_Datatype, void*, const int* 
 /// For a call in which no member knows all the counts.
 constexpr auto unknown = [](auto...) { return false; };
 
+/// For a failure of what has taken the place of an empty call.
+int report(MPI_Comm comm, int error) {
+  if (error == MPI_SUCCESS) return error;
+  if (pml::Messenger::instance != nullptr) pml::Communicator::of(comm)->own_error = MPI_SUCCESS;
+  return OMPI_ERRHANDLER_INVOKE(comm, error, "a collective with a count of 0");
+}
+
 int stand_in(MPI_Comm comm) {
+  if (Supervisor::instance != nullptr)
+    return report(comm, Supervisor::instance->call_roll(comm) ? MPI_SUCCESS : MPI_ERR_OTHER);
   // If the communicator is broken, the roll call says so.
   pml::Messenger::instance->enter_collective(comm, true);
   const pml::AtFork fork(comm, pml::Route::empty);
-  const int error = call_roll(comm);
-  if (error == MPI_SUCCESS) return error;
-  pml::Communicator::of(comm)->own_error = MPI_SUCCESS;
-  return OMPI_ERRHANDLER_INVOKE(comm, error, "a collective with a count of 0");
+  return report(comm, call_roll(comm));
 }
 
 /// The request that the call has made has nothing to do.
@@ -75,49 +81,60 @@ int stand_in(MPI_Comm comm, Mode mode, MPI_Request* request) {
   return MPI_SUCCESS;
 }
 
-/// On Open MPI's own transports, an empty call is only counted.
-int count_success(MPI_Comm comm, bool is_landmark, const auto& call) {
-  if (ompi_comm_invalid(comm)) return call();
-  const pml::SkippedCalls& counts = Module::of(comm).standing.skipped_calls;
-  const std::uint64_t calls = counts.calls();
-  const int error = call();
-  if (error == MPI_SUCCESS && counts.calls() == calls)
-    Supervisor::instance->enter(comm, false, is_landmark);
-  return error;
+/// Makes a call that has no roll call. If Open MPI returns from it without asking the component,
+/// the component is asked all the same.
+template <auto entry, auto module, typename... Arguments>
+int insist(MPI_Comm comm, auto original, Arguments... arguments) {
+  if (!Module::is_in(comm)) return original(arguments...);
+  const std::uint64_t entries = Module::of(comm).entries;
+  if (const int error = original(arguments...)) return error;
+  if (Module::of(comm).entries != entries) return MPI_SUCCESS;
+  if constexpr ((std::is_same_v<Arguments, MPI_Request*> || ...))
+    ompi_request_free(std::get<MPI_Request*>(std::tuple(arguments...)));
+  return report(comm, (comm->c_coll->*entry)(arguments..., comm->c_coll->*module));
 }
 
-template <auto has_nothing, bool is_landmark = false>
+template <auto entry, auto module, auto has_nothing, bool is_landmark = false>
 constexpr auto watch = []<typename... Arguments>(auto original, Arguments... arguments) {
   const std::tuple all(arguments...);
   MPI_Comm comm = std::get<MPI_Comm>(all);
-  if (Supervisor::instance != nullptr)
-    return count_success(comm, is_landmark, [&] { return original(arguments...); });
-  constexpr bool has_request = (std::is_same_v<Arguments, MPI_Request*> || ...);
-  if (!has_request && pml::Messenger::instance != nullptr && !ompi_comm_invalid(comm))
+  if (ompi_mpi_state >= OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT || ompi_comm_invalid(comm))
+    return original(arguments...);
+  constexpr bool is_blocking = !(std::is_same_v<Arguments, MPI_Request*> || ...);
+  constexpr bool knows_all_counts = !std::is_same_v<const decltype(has_nothing), decltype(unknown)>;
+  if (is_blocking && pml::Messenger::instance != nullptr)
     ++pml::Communicator::of(comm)->blocking_calls;
-  const int error = count_call(comm, is_landmark, [&] { return original(arguments...); });
-  if (error != MPI_SUCCESS || pml::Messenger::instance == nullptr || OMPI_COMM_IS_INTER(comm) ||
-      !has_nothing(arguments...) || ompi_comm_size(comm) == 1) {
-    return error;
+  if (!knows_all_counts || !has_roll_call(comm, is_blocking)) {
+    return count_call(comm, is_landmark, is_blocking,
+                      [&] { return insist<entry, module>(comm, original, arguments...); });
   }
-  if constexpr (has_request) {
+  const bool is_empty =
+      are_calls_counted() && has_nothing(arguments...) && ompi_comm_size(comm) > 1;
+  if (Supervisor::instance != nullptr) Supervisor::instance->count(comm, is_empty);
+  const int error =
+      count_call(comm, is_landmark, is_blocking, [&] { return original(arguments...); });
+  if (error != MPI_SUCCESS || !is_empty) return error;
+  if constexpr (is_blocking) {
+    return stand_in(comm);
+  } else {
     constexpr bool is_persistent = (std::is_same_v<Arguments, MPI_Info> || ...);
     return stand_in(comm, is_persistent ? Mode::persistent : Mode::nonblocking,
                     std::get<MPI_Request*>(all));
-  } else {
-    return stand_in(comm);
   }
 };
 
+#define ORRERY_WATCH_ONE(function, name, ...) \
+  ORRERY_WRAPPER(function, watch<&Table::coll_##name, &Table::coll_##name##_module, __VA_ARGS__>)
 #if OMPI_MAJOR_VERSION < 5
-#define ORRERY_WATCH_PERSISTENT(Name, ...) ORRERY_WRAPPER(PMPIX_##Name##_init, watch<__VA_ARGS__>)
+#define ORRERY_WATCH_PERSISTENT(Name, ...) ORRERY_WATCH_ONE(PMPIX_##Name##_init, __VA_ARGS__)
 #else
-#define ORRERY_WATCH_PERSISTENT(Name, ...) ORRERY_WRAPPER(PMPI_##Name##_init, watch<__VA_ARGS__>)
+#define ORRERY_WATCH_PERSISTENT(Name, ...) ORRERY_WATCH_ONE(PMPI_##Name##_init, __VA_ARGS__)
 #endif
-#define ORRERY_WATCH_REQUESTS(Name, name, ...) \
-  ORRERY_WRAPPER(PMPI_I##name, watch<__VA_ARGS__>), ORRERY_WATCH_PERSISTENT(Name, __VA_ARGS__)
+#define ORRERY_WATCH_REQUESTS(Name, name, ...)          \
+  ORRERY_WATCH_ONE(PMPI_I##name, i##name, __VA_ARGS__), \
+      ORRERY_WATCH_PERSISTENT(Name, name##_init, __VA_ARGS__)
 #define ORRERY_WATCH(Name, name, ...) \
-  ORRERY_WRAPPER(PMPI_##Name, watch<__VA_ARGS__>), ORRERY_WATCH_REQUESTS(Name, name, __VA_ARGS__)
+  ORRERY_WATCH_ONE(PMPI_##Name, name, __VA_ARGS__), ORRERY_WATCH_REQUESTS(Name, name, __VA_ARGS__)
 
 }  // namespace
 
@@ -126,7 +143,7 @@ bool watch_unseen_calls() {
       ORRERY_WATCH(Bcast, bcast, no_data),
       ORRERY_WATCH(Gather, gather, nothing_sent),
       ORRERY_WATCH(Scatter, scatter, nothing_received),
-      ORRERY_WRAPPER(PMPI_Allgather, watch<nothing_at_one_end>),
+      ORRERY_WATCH_ONE(PMPI_Allgather, allgather, nothing_at_one_end),
       ORRERY_WATCH_REQUESTS(Allgather, allgather, nothing_received),
       ORRERY_WATCH(Allgatherv, allgatherv, no_blocks),
       ORRERY_WATCH(Alltoall, alltoall, nothing_received),
@@ -136,12 +153,12 @@ bool watch_unseen_calls() {
       ORRERY_WATCH(Reduce_scatter_block, reduce_scatter_block, no_terms),
       ORRERY_WATCH(Scan, scan, no_terms),
       ORRERY_WATCH(Exscan, exscan, no_terms),
-      ORRERY_WRAPPER(PMPI_Gatherv, watch<unknown>),
-      ORRERY_WRAPPER(PMPI_Scatterv, watch<unknown>),
-      ORRERY_WRAPPER(PMPI_Alltoallv, watch<unknown>),
-      ORRERY_WRAPPER(PMPI_Alltoallw, watch<unknown>),
-      ORRERY_WRAPPER(PMPI_Neighbor_allgather, watch<unknown>),
-      ORRERY_WRAPPER(PMPI_Neighbor_alltoall, watch<unknown>),
+      ORRERY_WATCH_ONE(PMPI_Gatherv, gatherv, unknown),
+      ORRERY_WATCH_ONE(PMPI_Scatterv, scatterv, unknown),
+      ORRERY_WATCH_ONE(PMPI_Alltoallv, alltoallv, unknown),
+      ORRERY_WATCH_ONE(PMPI_Alltoallw, alltoallw, unknown),
+      ORRERY_WATCH_ONE(PMPI_Neighbor_allgather, neighbor_allgather, unknown),
+      ORRERY_WATCH_ONE(PMPI_Neighbor_alltoall, neighbor_alltoall, unknown),
   });
 }
 

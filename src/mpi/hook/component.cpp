@@ -33,10 +33,10 @@ void prepare_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*p
 bool watch_calls() {
   if (pml::Messenger::instance != nullptr)
     return coll::watch_unseen_calls() && io::watch_refusals() && pml::mend_fortran_waits();
-  if (coll::Supervisor::instance == nullptr) return true;
+  if (coll::Supervisor::instance == nullptr) return coll::watch_unseen_calls();
   coll::Supervisor::instance->start();
   pml::watch_reports();
-  return coll::watch_unseen_calls();
+  return coll::watch_unseen_calls() && io::watch_refusals();
 }
 
 void mend_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*provided*/) {

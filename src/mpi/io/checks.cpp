@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/lasting.hpp"
+#include "mpi/coll/supervisor.hpp"
 #include "mpi/io/data_access.hpp"
 #include "mpi/io/ompio.hpp"
 
@@ -37,7 +38,11 @@ int checked(MPI_File file, Arguments... arguments) {
   }
   // Only the file's own communicator breaks for a call on it that one member is refused.
   MPI_Comm own = is_ompio(file) ? state_of(file).f_comm : file->f_comm;
-  return unless_harmed(file->f_comm, [&] { return unless_harmed(own, call); });
+  const auto supervised = [&] {
+    const int error = coll::Supervisor::is_broken(own) ? MPI_ERR_OTHER : call();
+    return coll::Supervisor::is_broken(own) ? MPI_ERR_OTHER : error;
+  };
+  return unless_harmed(file->f_comm, [&] { return unless_harmed(own, supervised); });
 }
 
 int forget_and_close(MPI_File file) {

@@ -12,12 +12,12 @@ MPI_Comm members_of(MPI_Comm comm) {
 }
 
 MPI_Comm members_of(MPI_File file) {
-  const bool is_open = pml::Messenger::instance != nullptr && !ompi_file_invalid(file);
+  const bool is_open = coll::are_calls_counted() && !ompi_file_invalid(file);
   return is_open && is_ompio(file) ? state_of(file).f_comm : MPI_COMM_NULL;
 }
 
 constexpr auto watch = [](auto original, auto handle, auto... arguments) {
-  return coll::count_call(members_of(handle), false,
+  return coll::count_call(members_of(handle), false, true,
                           [&] { return original(handle, arguments...); });
 };
 

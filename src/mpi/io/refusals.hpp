@@ -3,7 +3,7 @@
 
 namespace orrery::mpi::io {
 
-/// For a job over Orrery. Returns whether that worked.
+/// Returns whether that worked.
 bool watch_refusals();
 
 }  // namespace orrery::mpi::io

@@ -4,6 +4,7 @@
 #include <bit>
 #include <list>
 
+#include "mpi/coll/supervisor.hpp"
 #include "mpi/osc/roster.hpp"
 
 namespace orrery::mpi::osc {
@@ -56,6 +57,15 @@ bool Conference::has_lost_one() const {
   if (service_ == nullptr) return false;
   const Service::Lock held = service_->lock();
   return service_->has_lost_any(members_);
+}
+
+int Conference::enter() const {
+  coll::Supervisor* supervisor = coll::Supervisor::instance;
+  if (supervisor == nullptr) return MPI_SUCCESS;
+  for (; supervisor->is_in_doubt(comm_); opal_progress()) {
+    if (has_lost_one()) return error_of_loss;
+  }
+  return supervisor->enter(comm_, false, false) ? MPI_SUCCESS : MPI_ERR_OTHER;
 }
 
 int Conference::await_returns() const {
@@ -127,7 +137,7 @@ class Conference::Trade {
 bool Conference::await(MPI_Request request) const {
   while (!has_ended(request)) {
     opal_progress();
-    if (!has_ended(request) && has_lost_one()) return false;
+    if (!has_ended(request) && (has_lost_one() || coll::Supervisor::is_broken(comm_))) return false;
   }
   return true;
 }

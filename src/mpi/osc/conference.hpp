@@ -29,6 +29,9 @@ class Conference {
   [[nodiscard]] bool is_local(int rank) const {
     return OPAL_PROC_ON_LOCAL_NODE(ompi_comm_peer_lookup(comm_, rank)->super.proc_flags);
   }
+  /// Comes first. On Open MPI's own transports, it fails if a member has been refused a collective
+  /// call that another has made.
+  [[nodiscard]] int enter() const;
   /// Waits until the agent can reach every member, and fails if one is lost first.
   [[nodiscard]] int await_returns() const;
 
@@ -45,7 +48,7 @@ class Conference {
 
   [[nodiscard]] Lookout::Presence presence() const;
   [[nodiscard]] bool has_lost_one() const;
-  /// Returns false if a member is lost first.
+  /// Returns false if a member is lost first, or the communicator's collectives break.
   [[nodiscard]] bool await(MPI_Request request) const;
 
   Service* service_;

@@ -156,6 +156,7 @@ tl::expected<std::unique_ptr<Module>, int> create_module(Service* service, Looko
                                                          MPI_Comm comm, Wish& wish) {
   auto module = std::make_unique<Module>();
   const Conference conference(service, lookout, comm, wish.made_at);
+  if (const int error = conference.enter()) return tl::unexpected(error);
   std::vector<Card> cards;
   Descriptor file;
   int error =

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <utility>
 #include <vector>
 
@@ -56,17 +57,17 @@ class Forks {
     return found;
   }
 
- private:
-  struct Stretch {
-    std::uint64_t first;
-    Route route;
-  };
-
   [[nodiscard]] bool differs(const Fork& others) const {
     const auto has_begun = [&](const Stretch& stretch) { return stretch.first <= others.ordinal; };
     const auto* own = std::ranges::find_if(stretches_, has_begun);
     return others.ordinal <= taken_ && own != stretches_.end() && own->route != others.route;
   }
+
+ private:
+  struct Stretch {
+    std::uint64_t first;
+    Route route;
+  };
 
   std::uint64_t taken_ = 0;
   std::uint64_t seen_ = 0;
@@ -74,6 +75,26 @@ class Forks {
   /// The latest first. All members meet after each stretch of messages, so none is further ahead.
   std::array<Stretch, 4> stretches_{};
   std::vector<Fork> heard_;
+};
+
+/// Those of the communicators that this member has freed last.
+class PastForks {
+ public:
+  void add(std::uint64_t communicator, const Forks& forks) {
+    if (forks.taken() == 0) return;
+    if (all_.size() == most) all_.pop_front();
+    all_.emplace_back(communicator, forks);
+  }
+  [[nodiscard]] bool differ_from(const Fork& others) const {
+    return std::ranges::any_of(all_, [&](const auto& past) {
+      return past.first == others.communicator && past.second.differs(others);
+    });
+  }
+
+ private:
+  static constexpr std::size_t most = 64;
+
+  std::deque<std::pair<std::uint64_t, Forks>> all_;
 };
 
 }  // namespace orrery::mpi::pml

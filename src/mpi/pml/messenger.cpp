@@ -97,6 +97,7 @@ void Messenger::remove(MPI_Comm comm) {
   const Communicator& home = *Communicator::of(comm);
   home.discard_messages(*peers_);
   freed_.insert(home.mailbox());
+  past_forks_.add(home.identity(), home.forks);
   tenancies_.extract(home.tenancy());
   collective_contexts_.give_back(home.group_for_collectives().context(), home.broken());
   // The context of broken collectives stays closed, and would come round again with the number.
@@ -500,12 +501,7 @@ void Messenger::take_news() {
   for (const Rejection& rejection : news.rejections) serve(rejection);
   for (const Revocation& revocation : news.revocations) revoke(revocation);
   for (const auto& [member, skip] : news.skips) take_skip(skip, member);
-  for (const Fork& fork : news.forks) {
-    Communicator* home = find_by_identity(fork.communicator);
-    if (home == nullptr) continue;
-    home->forks.hear(fork);
-    compare_forks(*home);
-  }
+  for (const auto& [member, fork] : news.forks) hear_of_fork(fork, member);
   if (news.losses || !news.revocations.empty()) collective_contexts_.note_failure();
   if (!news.losses) return;
   loss_message_.add(peers_->blamed_ranks());
@@ -580,6 +576,16 @@ void Messenger::tell_of_stalled_forks() {
     const Rank other = home.in_world(call.peer >= 0 ? call.peer : next);
     if (told.emplace(&home, other).second)
       peers_->tell(std::span(&other, 1), home.forks.latest(home.identity()));
+  }
+}
+
+/// The member that tells may be the only one left in a call that the others have finished.
+void Messenger::hear_of_fork(const Fork& fork, Rank member) {
+  if (Communicator* home = find_by_identity(fork.communicator)) {
+    home->forks.hear(fork);
+    compare_forks(*home);
+  } else if (past_forks_.differ_from(fork)) {
+    peers_->tell(std::span(&member, 1), Revocation{fork.communicator, member});
   }
 }
 

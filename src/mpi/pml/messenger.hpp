@@ -145,6 +145,7 @@ class Messenger {
   /// Null if there is none. It is never the local group of an intercommunicator.
   Communicator* find_by_identity(std::uint64_t identity);
   void tell_of_stalled_forks();
+  void hear_of_fork(const Fork& fork, Rank member);
   void compare_forks(Communicator& home);
   void look_for_deserter(const Communicator& home);
   void revoke(const Revocation& revocation);
@@ -162,6 +163,7 @@ class Messenger {
   std::map<MPI_Comm, std::unique_ptr<Communicator>> communicators_;
   std::multiset<Tenancy> tenancies_;
   CollectiveContexts collective_contexts_;
+  PastForks past_forks_;
   std::set<Mailbox> freed_;
   TransferTable under_way_;
   std::size_t steps_under_way_ = 0;  ///< How many of those belong to schedules of collectives.

@@ -127,7 +127,7 @@ void Peers::take_notice(News& news, std::vector<Loss>& adopted) {
   } else if (notice->immediate == notice_of_skip) {
     news.skips.emplace_back(notice->peer, read<Skip>(incoming_));
   } else if (notice->immediate == notice_of_fork) {
-    news.forks.push_back(read<Fork>(incoming_));
+    news.forks.emplace_back(notice->peer, read<Fork>(incoming_));
   } else if (notice->immediate == notice_of_parting) {
     adopted.push_back({notice->peer, Cause::peer_returned});
   } else if (!is_lost(notice->peer)) {

@@ -54,7 +54,7 @@ class Peers {
     std::vector<Rejection> rejections;
     std::vector<Revocation> revocations;
     std::vector<std::pair<Rank, Skip>> skips;
-    std::vector<Fork> forks;
+    std::vector<std::pair<Rank, Fork>> forks;
   };
 
   /// `world` has every rank, in the context for notices.
