@@ -4,6 +4,8 @@ namespace orrery::rank {
 
 void PreviewReader::begin(std::uint64_t position) {
   scanned_ = std::max(scanned_.load(), position);
+  // An earlier shortage may have left copies of records that have since been read in order.
+  given_ = std::max(given_, position);
   channel_.wants_previews.store(1);
 }
 

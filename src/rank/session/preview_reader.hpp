@@ -40,7 +40,7 @@ class PreviewReader {
   ipc::Channel& channel_;
   std::atomic<std::uint64_t> scanned_ = 0;      ///< In the report ring.
   std::atomic<std::uint64_t> copies_read_ = 0;  ///< In the ring of previews.
-  std::uint64_t given_ = 0;                     ///< Past the start of the last that was given.
+  std::uint64_t given_ = 0;                     ///< No record that starts before it is given.
 };
 
 }  // namespace orrery::rank
