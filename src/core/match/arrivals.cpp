@@ -105,13 +105,17 @@ void Arrivals::end_loan(const PendingCopy& copy, bool succeeded, ByteView payloa
     queues.unexpected.close_gap(request);
     return parts_.deliveries.end_copy(copy, succeeded);
   }
+  // An orphan names its own sender, and the peer's record may be its successor's by now.
   const wire::Arrival again{.context = queues.context,
                             .ticket = {.source = lent.source, .sequence = lent.sequence},
-                            .incarnation = copy.report.incarnation,
+                            .incarnation = lent.orphaned ? parts_.peers[lent.source].incarnation
+                                                         : copy.report.incarnation,
                             .tag = lent.tag,
                             .immediate = lent.immediate,
                             .length = lent.length};
-  queues.unexpected.fill_gap(request, parts_.messages.keep(again, payload), latest_);
+  Envelope envelope = parts_.messages.keep(again, payload);
+  if (lent.orphaned) envelope.orphan(lent.sender_of_orphan());
+  queues.unexpected.fill_gap(request, envelope, latest_);
   parts_.contexts.list(queues, lent.source);
   parts_.output.fail(request, Cause::bad_buffer, lent.source);
   // Any receive that waits may accept it.
