@@ -182,6 +182,9 @@ bool Engine::execute(Endpoint& endpoint, const wire::AccessCommand& command) {
   if (command.mode > wire::AccessMode::try_context) return false;
   if (command.mode == wire::AccessMode::try_context && command.expected != 0)
     return report_last_word(endpoint, command);
+  if (command.mode == wire::AccessMode::close_context)
+    endpoint.farewells.note(Context{static_cast<std::uint32_t>(command.key.value)},
+                            command.operand);
   if (resolver_.holds_operations(endpoint, command.peer))
     return resolver_.hold(command.peer, command.request, {&endpoint, command});
   if (!Endpoints::begin(endpoint, command.request)) return false;
@@ -318,7 +321,9 @@ bool Engine::execute(Endpoint& endpoint, const wire::LeaveCommand& command) {
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::WatchCommand& command) {
-  return watches_.watch(endpoint, command.peer);
+  if (command.is_in_vain == 0) return watches_.watch(endpoint, command.peer);
+  watches_.tell_of_leave(endpoint, command.peer);
+  return true;
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::DrainedCommand& command) {

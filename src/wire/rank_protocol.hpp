@@ -160,6 +160,10 @@ struct StandingNotice {
   std::uint8_t has_left = 0;
   /// The name is free, and may come to mean another peer.
   std::uint8_t is_forgotten = 0;
+  /// It is amid its leave, and has made its last send. That is an obstacle only once the matcher
+  /// has asked with `WatchCommand::is_in_vain`, and never to a receive whose message is held back.
+  std::uint8_t is_done_sending = 0;
+  std::uint8_t unused = 0;
 };
 
 enum class Discarded : std::uint8_t {
@@ -332,7 +336,10 @@ struct SearchCommand {
 /// A receive waits for the peer. The agent takes a lease on its machine, and tells of its leave.
 struct WatchCommand {
   CommandKind kind = CommandKind::watch;
-  std::array<std::uint8_t, 3> unused{};
+  /// The peer is done sending, and has nothing for that receive. From the answer on, it has left
+  /// for this endpoint, even if it never finishes its leave.
+  std::uint8_t is_in_vain = 0;
+  std::array<std::uint8_t, 2> unused{};
   PeerId peer;
 };
 

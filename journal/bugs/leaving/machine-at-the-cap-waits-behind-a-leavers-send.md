@@ -1,4 +1,4 @@
-# A rank at the cap waits for ever behind a leaver's unreceived sends
+# A rank at the cap waited for ever behind a leaver's unreceived sends
 
 **How it showed.** A rank returns with buffer-only sends that the cap on envelopes holds back, while its peer waits for another message of it. Both wait for ever.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A machine hears of the last send only behind all the leaver's envelopes, and some never leave.
 
-**Fix.** None has been built. To tell the machine at once would fail receives whose messages are held back. The matcher would have to keep such a receive until the search has looked for it, as it does for a cancel.
+**Fix.** The machine is also told once the rest lie in a held line, where every search comes by them. Its matchers then begin a new series of searches, and a receive that names the leaver fails only after a complete and trusted pass has looked for it.
+The rule for cancels would not do: it gives up after half a second, and would then deny a message that is held back.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** At the cap, such a receive takes a round trip to fail.
+
+**Test.** The case of this name, and `LastSendAtTheCap`.

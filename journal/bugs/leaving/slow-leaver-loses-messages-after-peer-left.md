@@ -8,6 +8,6 @@
 
 **Fix.** `Quarantines::quarantine` first makes orphans of such a member's messages, which no loss affects. To take the death for the end of the leave was rejected, as that would hide the loss of the block.
 
-**Cost.** These messages can be received after their sender's loss has been reported. Promise 1 has two rules that meet here, for a leaver and for the dead, and this keeps the one that loses nothing.
+**Cost.** These messages could be received after their sender's loss had been reported, until [a further fix](slow-leavers-message-is-delivered-after-its-loss.md).
 
 **Test.** The case of this name.

@@ -11,6 +11,7 @@
 
 #include "base/cursor_map.hpp"
 #include "core/copy_queue.hpp"
+#include "core/endpoint/last_words.hpp"
 #include "core/endpoint/leave_deadline.hpp"
 #include "core/endpoint/matcher_link.hpp"
 #include "core/endpoint/withheld_reports.hpp"
@@ -124,6 +125,11 @@ struct Endpoint {
     return closed.find(context);
   }
 
+  [[nodiscard]] bool knows_as_leaver(wire::PeerId peer, const Member& member) const {
+    const auto found = known_leavers.find(peer);
+    return found != known_leavers.end() && found->second == member.incarnation;
+  }
+
   Quarantine* quarantine(wire::PeerId peer) {
     if (quarantined.empty()) return nullptr;
     const auto found = quarantined.find(peer);
@@ -161,6 +167,7 @@ struct Endpoint {
 
   wire::ClosedContexts closed;
   wire::BrokenGroups broken_groups;
+  Farewells farewells;
   std::map<Context, ContextMembers> members;
   MachineSet unenrolled;  ///< Those that it has been given names on, for a group that is to come.
 
@@ -185,6 +192,9 @@ struct Endpoint {
   /// Those that had left when it attached to a new agent, so that their messages went with the old
   /// one. No event tells of them, so they count as lost until it has acknowledged its own loss.
   std::set<wire::PeerId> bygone_leavers;
+  /// Those for which it has been given `peer_left` amid their leaves. That promises that their
+  /// messages stay, so it must never hear that they were lost.
+  std::map<wire::PeerId, Incarnation> known_leavers;
   /// The peers that have sent it a message, as far as those are no ranks.
   std::set<wire::PeerId> heard_from;
   /// False unless one among `quarantined` has returned, and the application may have had no error.

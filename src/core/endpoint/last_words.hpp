@@ -1,10 +1,12 @@
-// Whom leavers had blamed for their broken groups, in farewells that their leaves cancelled.
+// Whom leavers had blamed for their broken groups, in farewells that not every member gets.
 //
 // They only give a better name to an error that a leave has caused, so nothing waits for them.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "wire/frames.hpp"
 
@@ -37,6 +39,25 @@ class LastWords {
   };
 
   std::map<wire::PeerId, Words> by_peer_;
+};
+
+/// The latest groups to which an endpoint has bidden farewell, and whom it has blamed.
+class Farewells {
+ public:
+  struct Word {
+    Context context;
+    std::uint64_t blame = 0;
+  };
+
+  void note(Context context, std::uint64_t blame) {
+    if (std::ranges::find(words_, context, &Word::context) != words_.end()) return;
+    if (words_.size() == LastWords::context_limit) words_.erase(words_.begin());
+    words_.push_back({context, blame});
+  }
+  [[nodiscard]] const std::vector<Word>& words() const { return words_; }
+
+ private:
+  std::vector<Word> words_;
 };
 
 }  // namespace orrery::core

@@ -165,8 +165,16 @@ void PeerFailures::update(Machine& machine, wire::Slot slot, Member now) {
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (Quarantine* quarantine = endpoint.quarantine(peer)) {
       if (succeeded) standings_.discard(endpoint, peer, {.cause = cause});
-      if (away && peer != endpoint.id) quarantine->cause = cause;
-      if (!away) quarantines_.report_return(endpoint, peer, *quarantine);
+      if (!away) {
+        quarantines_.report_return(endpoint, peer, *quarantine);
+      } else if (endpoint.known_leavers.contains(peer)) {
+        // The leaver's own end is no loss to this endpoint, but its successor's is.
+        quarantines_.quarantine(endpoint, {&peer, 1}, cause);
+      } else if (peer != endpoint.id) {
+        quarantine->cause = cause;
+      }
+    } else if (now.state == MemberState::left) {
+      endpoint.known_leavers.erase(peer);
     }
     standings_.update(endpoint, peer);
   });

@@ -14,6 +14,7 @@ void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to) {
   endpoint.copies.rename_writer(from, to);
   endpoint.later_starts.erase(from);
   endpoint.named_successors.erase(from);
+  endpoint.known_leavers.erase(from);
   if (endpoint.bygone_leavers.erase(from) > 0) endpoint.bygone_leavers.insert(to);
   if (endpoint.heard_from.erase(from) > 0) endpoint.heard_from.insert(to);
   if (const Quarantine* quarantine = endpoint.quarantine(from)) {

@@ -49,18 +49,21 @@ void Quarantines::quarantine(Endpoint& endpoint, std::span<const wire::PeerId> p
   // An endpoint that was out of touch has lost messages to itself too. Any other news of its own
   // slot is known to it already, or is of its predecessor.
   const bool out_of_touch = cause == Cause::self_stopped || cause == Cause::agent_lost;
-  const auto spared = [&](wire::PeerId peer) { return peer == endpoint.id && !out_of_touch; };
+  const auto has_left = [&](wire::PeerId peer) {
+    if (endpoint.known_leavers.empty() || peer == endpoint.id) return false;
+    // Once it has finished its leave, only its successor can be lost.
+    const Member& member = *directory_.find(peer);
+    return member.state != MemberState::left && endpoint.knows_as_leaver(peer, member);
+  };
+  const auto spared = [&](wire::PeerId peer) {
+    return (peer == endpoint.id && !out_of_touch) || has_left(peer);
+  };
   for (const wire::PeerId peer : peers) accesses_.end_accesses(peer, endpoint, cause);
   for (const wire::PeerId peer : peers) endpoints_.direct().note_loss(endpoint, peer, cause);
-  // The application may have had `peer_left` of these, which says that their messages remain.
-  std::vector<wire::PeerId> leavers;
-  std::ranges::copy_if(peers, std::back_inserter(leavers), [&](wire::PeerId peer) {
-    return !out_of_touch && !spared(peer) && directory_.find(peer)->is_done_sending &&
-           endpoint.quarantine(peer) == nullptr;
-  });
-  for (const wire::PeerId leaver : leavers) standings_.orphan_messages(endpoint, leaver);
   for (const wire::PeerId peer : peers) {
+    if (has_left(peer)) end_leave(endpoint, peer);
     if (spared(peer)) continue;
+    endpoint.known_leavers.erase(peer);
     const auto [entry, first] = endpoint.quarantined.try_emplace(peer);
     Quarantine& quarantine = entry->second;
     quarantine.cause = cause;
@@ -92,8 +95,14 @@ void Quarantines::quarantine(Endpoint& endpoint, std::span<const wire::PeerId> p
     standings_.break_collectives(endpoint, peer, *endpoint.quarantine(peer));
     standings_.discard(endpoint, peer, {.which = wire::Discarded::waiting, .cause = cause});
   }
-  for (const wire::PeerId leaver : leavers)
-    standings_.break_collectives_of_leaver(endpoint, leaver);
+}
+
+/// The loss ends the sends that the leave has waited for. Nothing more can come of that
+/// incarnation, so it never returns, and only a successor ends the quarantine.
+void Quarantines::end_leave(Endpoint& endpoint, wire::PeerId leaver) {
+  directory_[leaver.machine].named_for_good = true;
+  await_successor(endpoint, leaver, false);
+  standings_.tell(endpoint, leaver);
 }
 
 void Quarantines::await_successor(Endpoint& endpoint, wire::PeerId leaver, bool has_failed) {
@@ -138,7 +147,8 @@ void Quarantines::quarantine_from_all(Endpoint& endpoint, Cause cause) {
 /// remain.
 void Quarantines::report_return(Endpoint& endpoint, wire::PeerId peer, Quarantine& quarantine,
                                 bool follows_leave) {
-  if (quarantine.returned_serial != 0) return;
+  if (quarantine.returned_serial != 0 || endpoint.knows_as_leaver(peer, *directory_.find(peer)))
+    return;
   const Incarnation incarnation = directory_.find(peer)->incarnation;
   // An address can be newer than the roster that follows it. The stream will catch up.
   if (wire::is_later(quarantine.incarnation, incarnation)) return;
@@ -151,6 +161,8 @@ void Quarantines::report_return(Endpoint& endpoint, wire::PeerId peer, Quarantin
       std::min(quarantine.returned_at, {directory_[peer.machine].link.received});
   if (endpoints_.direct().defers_return(endpoint, peer)) return;
   quarantine.returned_serial = ++endpoint.last_serial;
+  if (endpoint.known_leavers.erase(peer) > 0)
+    quarantine.follows_failure = endpoint.may_neglect_return = true;
   // Its loss has broken its groups, and its farewell may have been lost too.
   standings_.break_collectives(endpoint, peer, quarantine);
   const bool is_rank = directory_.is_rank(peer);

@@ -12,6 +12,9 @@
 // A peer that leaves is not lost. If its slot gets a successor, the peer goes straight from good
 // standing to "quarantined, back", and the leaver's messages stay receivable as orphans. A
 // successor that has been announced is lost with its machine, even if it has not joined yet.
+//
+// An endpoint that has had `peer_left` of a peer amid its leave never hears of that peer's loss. To
+// any other, that is a loss like all others.
 #pragma once
 
 #include "core/endpoint/standings.hpp"
@@ -55,6 +58,7 @@ class Quarantines {
   void tick();
 
  private:
+  void end_leave(Endpoint& endpoint, wire::PeerId leaver);
   void fence(Endpoint& endpoint, std::span<const wire::PeerId> peers, std::uint64_t acknowledged,
              wire::Discarded which);
   void note_bygone_leavers(Endpoint& survivor);

@@ -413,16 +413,15 @@ void RankLifecycle::tell_of_last_send(Endpoint& leaver) {
   }
 }
 
-/// The leave cancels the farewells of the leaver's broken groups. Without their word of the
-/// culprit, a partner that heard of the leave would blame the leaver.
+/// The leave cancels the farewells of the leaver's broken groups, and in a large group few get one.
+/// Without their word of the culprit, a partner that heard of the leave would blame the leaver.
 void RankLifecycle::tell_last_words(const Endpoint& leaver) {
   SlotState& seat = endpoints_.seat_of(leaver);
   const wire::Slot slot = seat.member.slot;
   const Incarnation incarnation =
       wire::incarnation_of(directory_.self().agent_id, slot, seat.member.generation);
   seat.last_words.clear();
-  for (const auto& [context, blame] : holders_.sender.unfinished_farewells(leaver)) {
-    if (seat.last_words.size() == LastWords::context_limit) return;
+  for (const auto& [context, blame] : leaver.farewells.words()) {
     seat.last_words.push_back(
         {.slot = slot, .context = context, .leaver = incarnation, .blame = blame});
     links_.tell_all_at_leisure(seat.last_words.back(), [](const Machine&) { return true; });

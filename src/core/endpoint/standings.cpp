@@ -41,8 +41,10 @@ void Standings::update_leavers(Endpoint& endpoint) {
   for (const std::uint32_t name : known) {
     const wire::PeerId peer = directory_.peer_named(wire::PeerId::unpack(name));
     const Member* member = directory_.find(peer);
-    if (member != nullptr && (member->state == wire::MemberState::left || member->is_done_sending))
+    if (member != nullptr &&
+        (member->state == wire::MemberState::left || endpoint.knows_as_leaver(peer, *member))) {
       tell(endpoint, peer);
+    }
   }
 }
 
@@ -121,8 +123,11 @@ wire::StandingNotice Standings::standing_of(Endpoint& endpoint, wire::PeerId pee
     // That lasts only until a store has landed, and no notice would follow.
     standing.obstacle = Cause::none;
   }
-  if (standing.obstacle == Cause::none && member != nullptr && member->is_done_sending)
-    standing.obstacle = Endpoints::cause_for_leaver(endpoint, peer);
+  if (standing.obstacle == Cause::none && member != nullptr) {
+    const bool is_known = endpoint.knows_as_leaver(peer, *member);
+    standing.is_done_sending = is_known || member->is_done_sending;
+    if (is_known) standing.obstacle = Endpoints::cause_for_leaver(endpoint, peer);
+  }
   if (standing.loss == Cause::none && endpoint.bygone_leavers.contains(peer))
     standing.loss = Cause::agent_lost;
   return standing;

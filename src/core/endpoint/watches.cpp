@@ -27,6 +27,14 @@ bool Watches::watch(Endpoint& endpoint, wire::PeerId peer) {
   return true;
 }
 
+/// Whatever has changed since the question, the matcher has been told of.
+void Watches::tell_of_leave(Endpoint& endpoint, wire::PeerId peer) {
+  const Member* member = directory_.find(peer);
+  if (member == nullptr || !member->is_done_sending || endpoint.quarantine(peer) != nullptr) return;
+  endpoint.known_leavers[peer] = member->incarnation;
+  standings_.tell(endpoint, peer);
+}
+
 bool Watches::enroll(Endpoint& endpoint, Context context, wire::PeerId peer) {
   const bool all_ranks = peer == wire::any_peer;
   if (!all_ranks && directory_.find(peer) == nullptr) return false;

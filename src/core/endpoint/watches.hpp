@@ -13,6 +13,8 @@ class Watches {
 
   // Each that returns a value gives false for a peer, or a number of them, that no library would.
 
+  /// As wire::WatchCommand::is_in_vain says.
+  void tell_of_leave(Endpoint& endpoint, wire::PeerId peer);
   /// As wire::WatchCommand says.
   bool watch(Endpoint& endpoint, wire::PeerId peer);
   /// As wire::Enrolment says.

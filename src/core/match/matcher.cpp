@@ -59,7 +59,10 @@ void Matcher::execute(const wire::ReceiveCommand& command) {
   ContextQueues& queues = contexts_[command.context];
   if (queues.stall || !queues.unexpected.empty()) return false;
   const Peer& source = peers_[command.source];
-  if (!source.is_watched || source.standing.obstacle != Cause::none) return false;
+  if (!source.is_watched || source.standing.obstacle != Cause::none ||
+      source.standing.is_done_sending != 0) {
+    return false;
+  }
   queues.unexpected.note_search({command.ignore, false});
   receives_.push(queues, as_posted(command, receives_.take_order()));
   return true;
@@ -321,11 +324,8 @@ void Matcher::start(const wire::EnrollCommand& command) {
 /// For a receive that has found no message: why it can't wait for one, if there is a reason.
 std::optional<Obstacle> Matcher::obstacle_to_waiting(ContextQueues& queues,
                                                      const PostedReceive& receive) {
-  const wire::PeerId source = receive.pattern.source;
-  if (receive.pattern.any_source())
-    return peers_.neglected().empty() ? std::nullopt : news_.neglected_sender(queues, receive);
-  const Cause cause = peers_[source].standing.obstacle;
-  return cause != Cause::none ? std::optional{Obstacle{cause, source}} : std::nullopt;
+  if (!receive.pattern.any_source()) return news_.obstacle_of_source(receive);
+  return peers_.neglected().empty() ? std::nullopt : news_.neglected_sender(queues, receive);
 }
 
 bool Matcher::watch_sources(const wire::ReceiveCommand& command) {
@@ -396,6 +396,10 @@ void Matcher::apply(const wire::NewsNotice& notice) {
 
 void Matcher::apply(const wire::SearchNotice& notice) {
   searcher_.apply(notice);
+  if (notice.event == wire::SearchEvent::end || notice.is_complete != 0) {
+    news_.note_progress_of_search(notice.machine);
+    if (!is_amid_news_) news_.settle();
+  }
   if (notice.event != wire::SearchEvent::begin) return;
   for (const wire::PeerId peer : peers_.neglected()) {
     if (peers_[peer].standing.machine == notice.machine) news_.fail_for_neglect(peer);

@@ -41,7 +41,11 @@ void PeerNews::apply(wire::StandingNotice notice) {
     if (notice.loss != Cause::none) notice.loss = before.standing.loss;
   }
   parts_.peers.set(notice);
-  if (notice.obstacle != Cause::none || notice.loss != Cause::none) to_fail_.push_back(peer);
+  if (notice.obstacle != Cause::none || notice.loss != Cause::none || notice.is_done_sending != 0)
+    to_fail_.push_back(peer);
+  // Only a search that begins now is sure to pass all that the peer has sent.
+  if (notice.is_done_sending > before.standing.is_done_sending)
+    parts_.searcher.look_again(notice.machine);
   if (notice.machine != before.standing.machine) {
     // The slot that it had there may have a new tenant.
     parts_.searcher.stop_shunning({before.standing.machine, peer.slot});
@@ -188,11 +192,29 @@ std::optional<Obstacle> PeerNews::neglected_sender(ContextQueues& queues,
 
 void PeerNews::fail_hopeless_receives(ContextQueues& queues) {
   fail_receives(queues, [&](const PostedReceive& receive) {
-    const Pattern& pattern = receive.pattern;
-    if (pattern.any_source()) return loss_of_member(queues.context, receive.order);
-    const Cause cause = parts_.peers[pattern.source].standing.obstacle;
-    return cause != Cause::none ? std::optional{Obstacle{cause, pattern.source}} : std::nullopt;
+    return receive.pattern.any_source() ? loss_of_member(queues.context, receive.order)
+                                        : obstacle_of_source(receive);
   });
+}
+
+std::optional<Obstacle> PeerNews::obstacle_of_source(const PostedReceive& receive) {
+  Peer& source = parts_.peers[receive.pattern.source];
+  const wire::StandingNotice& standing = source.standing;
+  if (standing.is_done_sending != 0) [[unlikely]] {
+    if (parts_.searcher.may_bring_message(standing.machine, receive)) return std::nullopt;
+    if (standing.obstacle == Cause::none && standing.is_withheld == 0 &&
+        !std::exchange(source.has_asked_about_leave, true)) {
+      parts_.output.submit(wire::WatchCommand{.is_in_vain = 1, .peer = standing.peer});
+    }
+  }
+  if (standing.obstacle == Cause::none) return std::nullopt;
+  return Obstacle{standing.obstacle, standing.peer};
+}
+
+void PeerNews::note_progress_of_search(wire::MachineId machine) {
+  for (const wire::PeerId peer : parts_.peers.done_sending()) {
+    if (parts_.peers[peer].standing.machine == machine) to_fail_.push_back(peer);
+  }
 }
 
 void PeerNews::fail_for_neglect(wire::PeerId peer) {

@@ -39,6 +39,10 @@ class PeerNews {
   /// A peer whose return is neglected, and that has a message for this wildcard, or may have one at
   /// its own machine.
   std::optional<Obstacle> neglected_sender(ContextQueues& queues, const PostedReceive& receive);
+  /// Why a receive that names its source, and has found no message, can't wait for one.
+  std::optional<Obstacle> obstacle_of_source(const PostedReceive& receive);
+  /// The machine may have nothing left for the receives that name its leavers. `settle` follows.
+  void note_progress_of_search(wire::MachineId machine);
   /// Fails the waiting receives that can't match any more, or that a loss must fail.
   void fail_hopeless_receives(ContextQueues& queues);
   /// Fails the waiting receives that `neglected_sender` would.

@@ -24,7 +24,8 @@ struct Peer {
   /// Why news has last taken its messages from the receivable ones. A copy may outlast the record
   /// of its sender, so a new one has a cause too.
   Cause last_removal = Cause::peer_unreachable;
-  bool is_watched = false;  ///< Whether a WatchCommand for it is still in force.
+  bool is_watched = false;             ///< Whether a WatchCommand for it is still in force.
+  bool has_asked_about_leave = false;  ///< Since that standing came.
 };
 
 class PeerTable {
@@ -51,6 +52,8 @@ class PeerTable {
     if (peer.standing.loss != standing.loss)
       mark(lost_, standing.peer, standing.loss != Cause::none);
     peer.standing = standing;
+    peer.has_asked_about_leave = false;
+    mark(done_sending_, standing.peer, standing.is_done_sending != 0);
     quarantined_ += peer.is_quarantined() ? 1 : 0;
     mark(neglected_, standing.peer, standing.is_neglected != 0);
     if (standing.is_forgotten == 0 || peer.messages > 0) return;
@@ -67,6 +70,7 @@ class PeerTable {
   /// Those whose loss fails wildcard receives.
   [[nodiscard]] const reserve::Set<wire::PeerId>& lost() const { return lost_; }
   [[nodiscard]] const reserve::Set<wire::PeerId>& neglected() const { return neglected_; }
+  [[nodiscard]] const reserve::Set<wire::PeerId>& done_sending() const { return done_sending_; }
 
  private:
   /// The peers of one cut are lost and acknowledged in ascending order.
@@ -86,6 +90,7 @@ class PeerTable {
   std::size_t quarantined_ = 0;
   reserve::Set<wire::PeerId> lost_;
   reserve::Set<wire::PeerId> neglected_;
+  reserve::Set<wire::PeerId> done_sending_;
 };
 
 }  // namespace orrery::core

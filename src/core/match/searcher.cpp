@@ -46,7 +46,10 @@ void Searcher::apply(const wire::SearchNotice& notice) {
   if (notice.event == pass) {
     search.covers = notice.number >= search.first_trusted_series ? notice.covers : 0;
     search.is_overdue = false;
-    if (notice.is_complete != 0) search.answered = std::max(search.answered, search.covers);
+    if (notice.is_complete != 0) {
+      search.answered = std::max(search.answered, search.covers);
+      search.exhausted = search.covers;
+    }
   } else if (notice.event == again || (notice.event == stray && search.covers > 0)) {
     look_again(notice.machine);
   } else if (notice.event == refusal) {

@@ -35,6 +35,12 @@ class Searcher {
   void look_for(const PostedReceive& receive);
   /// Whether the receive may take a pick of that source, which has passed other messages.
   bool covers(wire::PeerId source, const PostedReceive& receive);
+  /// Whether the machine has yet to show that it holds nothing back for the receive.
+  [[nodiscard]] bool may_bring_message(wire::MachineId machine,
+                                       const PostedReceive& receive) const {
+    const auto found = searches_.find(machine);
+    return found != searches_.end() && receive.order >= found->second.exhausted;
+  }
   /// For a message that is not offered to any receive, as its source is quarantined.
   void note_bypass(ContextQueues& queues, wire::PeerId source, Tag tag);
   /// The endpoint in that slot of that machine is no longer quarantined. This comes before its
@@ -73,13 +79,14 @@ class Searcher {
     std::uint64_t told_in_series = 0;
     std::uint64_t series = 0;
     std::uint64_t first_trusted_series = 0;
-    std::uint64_t covers = 0;    ///< The receives below it may take a pick.
-    std::uint64_t answered = 0;  ///< The picks for those below it have all come.
+    std::uint64_t covers = 0;     ///< The receives below it may take a pick.
+    std::uint64_t answered = 0;   ///< The picks for those below it have all come.
+    std::uint64_t exhausted = 0;  ///< The same in a series that is still trusted.
     reserve::Set<wire::Slot> shunned;
     bool is_overdue = false;  ///< A cancel has waited for it in vain, and no pass has come since.
 
     void distrust() {
-      covers = 0;
+      covers = exhausted = 0;
       first_trusted_series = series + 1;
     }
   };

@@ -120,7 +120,8 @@ bool Sender::awaits_only_receives(const Endpoint& endpoint, const Machine& machi
     const auto source_of = [](const auto& frame) { return frame.source; };
     const Stage settled =
         std::holds_alternative<wire::EnvelopeFrame>(operation.frame) ? Stage::parked : Stage::ended;
-    return std::visit(source_of, operation.frame) == endpoint.id.slot && operation.stage < settled;
+    return std::visit(source_of, operation.frame) == endpoint.id.slot &&
+           operation.stage < settled && !is_held_back(machine, operation);
   });
 }
 

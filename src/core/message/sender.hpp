@@ -137,9 +137,6 @@ class Sender {
   void forsake(wire::PeerId peer, Cause cause, Incarnation spared = {});
   /// The same for an endpoint's own operations, once the lanes of its borrowers are closed.
   void forsake(const Endpoint& endpoint, Cause cause);
-  /// The contexts that the endpoint is still closing at other members, each with its blame.
-  [[nodiscard]] std::map<Context, std::uint64_t> unfinished_farewells(
-      const Endpoint& endpoint) const;
   /// Adds the machines to which the network may still be sending the endpoint's pages.
   void collect_borrowers(const Endpoint& endpoint, std::set<wire::MachineId>& machines) const;
   /// Adds the members with which an operation has failed, but waits for an answer or a lane.
@@ -164,7 +161,8 @@ class Sender {
   [[nodiscard]] bool has_operations_with(const Machine& machine) const {
     return by_machine_.has(machine.id);
   }
-  /// Whether all that the endpoint has unfinished with the machine is sends that wait there.
+  /// Whether all that the endpoint has unfinished with the machine is sends that wait there,
+  /// or that are held back for it.
   [[nodiscard]] bool awaits_only_receives(const Endpoint& endpoint, const Machine& machine) const;
   [[nodiscard]] std::size_t size() const { return operations_.size(); }
   [[nodiscard]] bool empty() const { return operations_.empty(); }
@@ -296,6 +294,7 @@ class Sender {
   Route& route_to(wire::MachineId machine);
   [[nodiscard]] const Route* find_route(const Machine& machine) const;
   [[nodiscard]] Duration queueing_in(const Route& route) const;
+  [[nodiscard]] bool is_held_back(const Machine& machine, const Outgoing& operation) const;
   static Line& line_to(Route& route, wire::Slot slot);
   static Line& line_of(Route& route, const Outgoing& operation);
   [[nodiscard]] bool has_room(const Machine& machine, const Route& route, const Outgoing& operation,

@@ -245,17 +245,6 @@ void Sender::forsake(const Endpoint& endpoint, Cause cause) {
   }
 }
 
-std::map<Context, std::uint64_t> Sender::unfinished_farewells(const Endpoint& endpoint) const {
-  std::map<Context, std::uint64_t> blames;
-  for (const RequestRecord& request : endpoint.requests) {
-    if (request.place != RequestRecord::Place::sender) continue;
-    const auto* access = std::get_if<wire::AccessFrame>(&operations_[request.index].frame);
-    if (access != nullptr && access->mode == wire::AccessMode::close_context)
-      blames.emplace(Context{static_cast<std::uint32_t>(access->key.value)}, access->operand);
-  }
-  return blames;
-}
-
 void Sender::collect_borrowers(const Endpoint& endpoint,
                                std::set<wire::MachineId>& machines) const {
   for (PoolIndex index = 0; index < operations_.extent(); ++index) {

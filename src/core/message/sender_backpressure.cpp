@@ -114,6 +114,17 @@ void Sender::end_doubt(Outgoing& operation) {
   if (line.held) list_held(operation.report.peer, line);
 }
 
+/// Whether it is a message that every further search of its receiver will come by.
+bool Sender::is_held_back(const Machine& machine, const Outgoing& operation) const {
+  if (operation.stage != Stage::queued ||
+      !std::holds_alternative<wire::EnvelopeFrame>(operation.frame)) {
+    return false;
+  }
+  const std::deque<Line>& lines = find_route(machine)->lines;
+  const std::size_t place = operation.report.peer.slot.value + 1;
+  return place < lines.size() && lines[place].held && lines[place].waiting.empty();
+}
+
 HeldMessage Sender::as_held(PoolIndex index) const {
   const auto& envelope = std::get<wire::EnvelopeFrame>(operations_[index].frame);
   return {envelope.tag, envelope.context, index, envelope.source};

@@ -43,7 +43,37 @@ TEST_P(LastSend, IsToldBehindTheMessagesThatWaitForTheLink) {
   EXPECT_EQ(world.outcome(peer.receive(leaver.id(), {.tag = {1}})), Cause::peer_left);
 }
 
+TEST_P(LastSend, ADeathIsALossToAPeerThatHasNotHadPeerLeft) {
+  world.talk(leaver, peer);
+  ASSERT_EQ(world.outcome(leaver.send(peer.id(), {})), Cause::none);
+  const Operation& wildcard = peer.receive(wire::any_peer, {.tag = {1}});
+  begin_leave();
+  world.run_for(1s);
+  world.kill(leaver);
+  EXPECT_EQ(world.outcome(wildcard), Cause::peer_died);
+  catch_up(peer);
+  EXPECT_EQ(world.outcome(peer.receive(leaver.id(), {})), Cause::peer_died);
+}
+
 INSTANTIATE_TEST_SUITE_P(Leaving, LastSend, testing::Values(1, 2));
+
+TEST(LastSendAtTheCap, FailsOnlyTheReceivesForWhichNothingIsHeldBack) {
+  for (const std::size_t number : {1, 2}) {
+    Simulated world{{.machines = 2, .ranks_per_machine = 2, .settings = {.envelope_limit = 16}}};
+    Process& leaver = world.rank(0);
+    Process& peer = world.rank(number);
+    constexpr std::uint64_t count = 200;
+    for (std::uint64_t tag = 1; tag <= count; ++tag) leaver.send(peer.id(), {.tag = {tag}});
+    const Operation& vain = peer.receive(leaver.id(), {});
+    leaver.stop_receiving();
+    leaver.begin_flush(true);
+    ASSERT_EQ(world.outcome(vain), Cause::peer_left);
+    for (std::uint64_t tag = count; tag > 0; --tag) {
+      ASSERT_EQ(world.outcome(peer.receive(leaver.id(), {.tag = {tag}})), Cause::none);
+      ASSERT_EQ(world.outcome(peer.receive(leaver.id(), {.tag = {tag}})), Cause::peer_left);
+    }
+  }
+}
 
 }  // namespace
 }  // namespace orrery::sim
