@@ -8,7 +8,7 @@
 native ranks.cpp
 late=0
 [ -z "${CONTROL:-}" ] || late=1
-for attempt in 1 2; do
+for _ in 1 2; do
   head -c 4096 /dev/zero > "$work/shared"
   MALLOC_ARENA_MAX=1 timeout -k 3 25 "$orrery" run --pmix off --machines "${MACHINES:-1}" --ranks-per-machine $((2 / ${MACHINES:-1})) -- "$work/ranks" "$work/shared" $late > "$work/log" 2>&1 < /dev/null
   cat "$work/log"
