@@ -6,6 +6,8 @@
 
 **Cause.** By reading: Open MPI compares the sizes with a broadcast, and the member that differs returns after that. count_call (src/mpi/io/refusals.cpp) tells the others only of a call that has begun no collective.
 
-**Fix.** None has been tried.
+**Fix.** The members first compare their sizes by an allreduce, as [in the other such calls](mpi-members-that-differ-in-a-call-on-a-file-go-on.md). Counting every failed call as skipped was dropped: a full disk at one member would then break the file's collectives for good.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** One more allreduce in the call.
+
+**Test.** The case of this name.

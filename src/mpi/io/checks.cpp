@@ -7,6 +7,7 @@
 #include "mpi/coll/supervisor.hpp"
 #include "mpi/io/data_access.hpp"
 #include "mpi/io/ompio.hpp"
+#include "mpi/sharedfp/shared_pointer.hpp"
 
 namespace orrery::mpi::io {
 namespace {
@@ -28,6 +29,11 @@ int checked_alone(MPI_File file, Arguments... arguments) {
   return error != OMPI_SUCCESS ? error : refusal;
 }
 
+MPI_Offset moves_of_pointer(MPI_File file) {
+  if (!is_ompio(file) || !has_orrerys_pointer(state_of(file))) return 0;
+  return static_cast<sharedfp::SharedPointer*>(state_of(file).f_sharedfp_data)->moves();
+}
+
 /// A nonblocking call that has started must give its request to the caller.
 template <auto entry, typename... Arguments>
 int checked(MPI_File file, Arguments... arguments) {
@@ -38,11 +44,16 @@ int checked(MPI_File file, Arguments... arguments) {
   }
   // Only the file's own communicator breaks for a call on it that one member is refused.
   MPI_Comm own = is_ompio(file) ? state_of(file).f_comm : file->f_comm;
+  // A move of the shared pointer is the last step of its call, and holds for all members.
+  const auto is_settled = [&, moves = moves_of_pointer(file)] {
+    return moves_of_pointer(file) != moves;
+  };
   const auto supervised = [&] {
     const int error = coll::Supervisor::is_broken(own) ? MPI_ERR_OTHER : call();
-    return coll::Supervisor::is_broken(own) ? MPI_ERR_OTHER : error;
+    return coll::Supervisor::is_broken(own) && !is_settled() ? MPI_ERR_OTHER : error;
   };
-  return unless_harmed(file->f_comm, [&] { return unless_harmed(own, supervised); });
+  return unless_harmed(
+      file->f_comm, [&] { return unless_harmed(own, supervised, is_settled); }, is_settled);
 }
 
 int forget_and_close(MPI_File file) {

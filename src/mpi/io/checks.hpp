@@ -13,8 +13,8 @@ namespace orrery::mpi::io {
 
 /// Makes a collective call, unless the communicator is broken. If it breaks during the call, so
 /// that one of the call's messages may have failed, the call fails too. Open MPI's own transports
-/// see no losses.
-int unless_harmed(MPI_Comm comm, const auto& call) {
+/// see no losses. `is_settled` says whether the call's outcome holds all the same.
+int unless_harmed(MPI_Comm comm, const auto& call, const auto& is_settled) {
   if (pml::Messenger::instance == nullptr) return call();
   pml::Messenger& messenger = *pml::Messenger::instance;
   const auto is_broken = [&] {
@@ -23,7 +23,12 @@ int unless_harmed(MPI_Comm comm, const auto& call) {
   if (is_broken()) return pml::error_of_loss;
   const std::uint64_t failures = messenger.failures();
   const int error = call();
-  return messenger.failures() != failures && is_broken() ? pml::error_of_loss : error;
+  return messenger.failures() != failures && !is_settled() && is_broken() ? pml::error_of_loss
+                                                                          : error;
+}
+
+int unless_harmed(MPI_Comm comm, const auto& call) {
+  return unless_harmed(comm, call, [] { return false; });
 }
 
 /// Puts a check around each collective, read and write of the component that has opened the file.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "mpi/io/agreement.hpp"
 #include "mpi/io/ompio.hpp"
 #include "mpi/io/view.hpp"
 
@@ -9,6 +10,9 @@ namespace orrery::mpi::io {
 namespace {
 
 std::atomic<mca_io_base_module_file_seek_fn_t> own_seek = nullptr;
+std::atomic<mca_io_base_module_file_set_size_fn_t> own_set_size = nullptr;
+std::atomic<mca_io_base_module_file_set_atomicity_fn_t> own_set_atomicity = nullptr;
+std::atomic<mca_io_base_module_file_seek_shared_fn_t> own_seek_shared = nullptr;
 
 int under_mutex(MPI_File file, const auto& call) {
   OPAL_THREAD_LOCK(&file->f_lock);
@@ -39,6 +43,24 @@ int get_byte_offset(MPI_File file, MPI_Offset position, MPI_Offset* byte) {
       file, [&](ompio_file_t& state) { return find_byte_of_position(state, position, *byte); });
 }
 
+// In Open MPI's own, a member whose argument differs from the root's leaves early or is overruled,
+// and the others don't hear of it.
+
+int set_size(MPI_File file, MPI_Offset size) {
+  if (const int error = require_same(size, 0, state_of(file).f_comm)) return error;
+  return size < 0 ? MPI_ERR_ARG : own_set_size.load()(file, size);
+}
+
+int set_atomicity(MPI_File file, int flag) {
+  const int error = require_same(flag != 0 ? 1 : 0, 0, state_of(file).f_comm);
+  return error != OMPI_SUCCESS ? error : own_set_atomicity.load()(file, flag);
+}
+
+int seek_shared(MPI_File file, MPI_Offset offset, int whence) {
+  const int error = require_same(offset, whence, state_of(file).f_comm);
+  return error != OMPI_SUCCESS ? error : own_seek_shared.load()(file, offset, whence);
+}
+
 int set_space_aside(int descriptor, MPI_Offset size) {
   int error = size > 0 ? EINTR : 0;
   while (error == EINTR) error = ::posix_fallocate(descriptor, 0, size);
@@ -51,7 +73,7 @@ int set_space_aside(int descriptor, MPI_Offset size) {
 int preallocate(MPI_File file, MPI_Offset size) {
   const ompio_file_t& state = state_of(file);
   const mca_coll_base_comm_coll_t& calls = *state.f_comm->c_coll;
-  if (const int error = calls.coll_barrier(state.f_comm, calls.coll_barrier_module)) return error;
+  if (const int error = require_same(size, 0, state.f_comm)) return error;
   int outcome = state.f_rank == 0 ? set_space_aside(state.fd, size) : OMPI_SUCCESS;
   const int error =
       calls.coll_bcast(&outcome, 1, MPI_INT, 0, state.f_comm, calls.coll_bcast_module);
@@ -66,6 +88,9 @@ void repair_calls(MPI_File file) {
   table.io_module_file_read_all = read_all;
   table.io_module_file_get_byte_offset = get_byte_offset;
   own_seek = std::exchange(table.io_module_file_seek, seek);
+  own_set_size = std::exchange(table.io_module_file_set_size, set_size);
+  own_set_atomicity = std::exchange(table.io_module_file_set_atomicity, set_atomicity);
+  own_seek_shared = std::exchange(table.io_module_file_seek_shared, seek_shared);
   if (has_descriptor(file)) table.io_module_file_preallocate = preallocate;
 }
 

@@ -29,8 +29,8 @@ MPI_Offset unit_of(const ompio_file_t* state) {
   return static_cast<MPI_Offset>(state->f_etype_size);
 }
 
-/// Only the root acts, and every member gets the outcome.
-Position at_root(MPI_Comm comm, const auto& action) {
+/// Only the root acts, and every member gets the outcome, unless the message with that fails.
+tl::expected<Position, int> at_root(MPI_Comm comm, const auto& action) {
   std::array<MPI_Offset, 2> outcome{};
   auto& [error, bytes] = outcome;
   if (ompi_comm_rank(comm) == 0) {
@@ -40,8 +40,8 @@ Position at_root(MPI_Comm comm, const auto& action) {
   const int failure = comm->c_coll->coll_bcast(outcome.data(), outcome.size(), MPI_OFFSET, 0, comm,
                                                comm->c_coll->coll_bcast_module);
   if (failure != OMPI_SUCCESS) return tl::unexpected(failure);
-  if (error != OMPI_SUCCESS) return tl::unexpected(static_cast<int>(error));
-  return bytes;
+  return error == OMPI_SUCCESS ? Position(bytes)
+                               : Position(tl::unexpected(static_cast<int>(error)));
 }
 
 Position place_alone(ompio_file_t* state, MPI_Offset bytes) {
@@ -59,6 +59,7 @@ Position place_in_order(ompio_file_t* state, MPI_Offset bytes) {
     return std::reduce(lengths.begin(), lengths.begin() + rank);
   };
   return at_root(comm, [&] { return place_alone(state, sum_before(state->f_size)); })
+      .and_then([](Position start) { return start; })
       .map([&](MPI_Offset start) { return start + sum_before(state->f_rank); });
 }
 
@@ -103,15 +104,21 @@ Position origin_of_seek(ompio_file_t* state, int whence) {
 int seek(ompio_file_t* state, MPI_Offset offset, int whence) {
   if (!pointer_of(state).exists()) return OMPI_SUCCESS;
   MPI_Comm comm = state->f_comm;
+  const auto give_up = [&](int error) {
+    return pointer_of(state).give_up_move() ? error : OMPI_SUCCESS;
+  };
   if (const int error = comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module))
-    return error;
+    return give_up(error);
   const auto move_from = [&](MPI_Offset origin) -> Position {
     const MPI_Offset goal = origin + offset * unit_of(state);
     return goal < 0 ? tl::unexpected(MPI_ERR_ARG) : pointer_of(state).move_to(goal);
   };
-  const Position before =
+  const auto outcome =
       at_root(comm, [&] { return origin_of_seek(state, whence).and_then(move_from); });
-  return before ? OMPI_SUCCESS : before.error();
+  if (!outcome) return give_up(outcome.error());
+  if (!*outcome) return outcome->error();
+  pointer_of(state).note_move();
+  return OMPI_SUCCESS;
 }
 
 /// This is the only call of Orrery's between the choice of a file system and the opening.

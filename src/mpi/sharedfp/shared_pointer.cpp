@@ -20,7 +20,8 @@ constexpr ssize_t length = sizeof(MPI_Offset);
 /// The system fills in the end, so that no other handle of any job has the same name.
 constexpr std::string_view pattern = "/.orrery-pointer-XXXXXX";
 
-/// Each member that has the side file open shares a lock on the byte after the pointer.
+/// Each member that has the side file open shares a lock on the byte after those that a change
+/// locks.
 short sign(int descriptor, int command, short type) {
   struct flock request {};
   request.l_type = type;
@@ -75,14 +76,35 @@ tl::expected<SideFile, int> SharedPointer::side_file_for_locks() const {
   return SideFile{descriptor, Descriptor(descriptor)};
 }
 
+Position SharedPointer::change_word(std::size_t place, const auto& change) {
+  if (mapping_ == nullptr) return change_in_side_file(place, change);
+  const std::atomic_ref word(reinterpret_cast<MPI_Offset*>(mapping_)[place / length]);
+  MPI_Offset before = word;
+  while (!word.compare_exchange_weak(before, change(before))) continue;
+  return before;
+}
+
 Position SharedPointer::advance(MPI_Offset bytes) {
-  if (mapping_ != nullptr) return std::atomic_ref(mapping_->position).fetch_add(bytes);
-  return change_in_side_file([&](MPI_Offset before) { return before + bytes; });
+  return change_word(moves_ % 2 * length, [&](MPI_Offset before) { return before + bytes; });
 }
 
 Position SharedPointer::move_to(MPI_Offset position) {
-  if (mapping_ != nullptr) return std::atomic_ref(mapping_->position).exchange(position);
-  return change_in_side_file([&](MPI_Offset /*before*/) { return position; });
+  return change_word((moves_ + 1) % 2 * length, [&](MPI_Offset /*before*/) { return position; })
+      .and_then([&](MPI_Offset /*before*/) { return pass_verdict(2 * moves_ + 2); })
+      .and_then([&](MPI_Offset before) -> Position {
+        return before == 2 * moves_ ? Position(position) : tl::unexpected(MPI_ERR_OTHER);
+      });
+}
+
+bool SharedPointer::give_up_move() {
+  if (pass_verdict(2 * moves_ + 1).value_or(0) < 2 * moves_ + 2) return true;
+  note_move();
+  return false;
+}
+
+Position SharedPointer::pass_verdict(MPI_Offset verdict) {
+  return change_word(offsetof(Content, verdict),
+                     [&](MPI_Offset before) { return before == 2 * moves_ ? verdict : before; });
 }
 
 void SharedPointer::create(std::string& path) {
@@ -127,15 +149,16 @@ bool SharedPointer::close() {
   return is_last;
 }
 
-Position SharedPointer::change_in_side_file(const auto& change) {
+Position SharedPointer::change_in_side_file(std::size_t place, const auto& change) {
   if (!exists()) return tl::unexpected(MPI_ERR_IO);
   const io::FileLock lock{descriptor_, F_WRLCK, 0, length};
   const auto taken = io::take_lock(lock, comm_);
   if (!taken) return tl::unexpected(taken.error());
   MPI_Offset before = 0;
-  const bool read = ::pread(descriptor_, &before, length, 0) == length;
+  const bool read = ::pread(descriptor_, &before, length, static_cast<off_t>(place)) == length;
   const MPI_Offset after = change(before);
-  const bool written = read && ::pwrite(descriptor_, &after, length, 0) == length;
+  const bool written =
+      read && ::pwrite(descriptor_, &after, length, static_cast<off_t>(place)) == length;
   if (!io::release_lock(lock, *taken) || !written) return tl::unexpected(MPI_ERR_IO);
   return before;
 }

@@ -1,6 +1,7 @@
 // The shared pointer of one handle of a file.
 #pragma once
 
+#include <array>
 #include <string>
 #include <tl/expected.hpp>
 
@@ -42,16 +43,29 @@ class SharedPointer {
   /// That one waits for a program's lock, and must hold none meanwhile.
   [[nodiscard]] tl::expected<SideFile, int> side_file_for_locks() const;
 
-  /// Both return where the pointer was.
+  /// Returns where the pointer was.
   Position advance(MPI_Offset bytes);
+
+  // A move is collective, and the side file decides whether it has been made. So the members agree
+  // on that even if one is lost meanwhile.
+
+  /// For one member, once all have come to the move. It fails if another has given that up.
   Position move_to(MPI_Offset position);
+  /// For each member that has heard that the move has been made.
+  void note_move() { ++moves_; }
+  /// For one that has not. Returns false, and notes the move, if it has been made all the same.
+  bool give_up_move();
+  [[nodiscard]] MPI_Offset moves() const { return moves_; }
 
   /// Returns false if the members are on several machines, and another still has it open.
   bool close();
 
  private:
   struct Content {
-    MPI_Offset position = 0;
+    /// A move fills in the one that is not in use.
+    std::array<MPI_Offset, 2> positions{};
+    /// Twice the number of moves that have been made, and one more if the next has been given up.
+    MPI_Offset verdict = 0;
     /// Those that have it mapped.
     MPI_Offset users = 0;
   };
@@ -60,13 +74,18 @@ class SharedPointer {
   void adopt(int descriptor, const std::string& path);
   bool map();
   void unmap();
-  Position change_in_side_file(const auto& change);
+  /// These return what the word at that byte of the content was.
+  Position change_word(std::size_t place, const auto& change);
+  Position change_in_side_file(std::size_t place, const auto& change);
+  /// Only if the next move is still open.
+  Position pass_verdict(MPI_Offset verdict);
 
   MPI_Comm comm_;
   int descriptor_ = -1;
   Content* mapping_ = nullptr;
   std::string path_;
   bool takes_locks_ = false;
+  MPI_Offset moves_ = 0;
 };
 
 }  // namespace orrery::mpi::sharedfp
