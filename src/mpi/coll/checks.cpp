@@ -1,7 +1,11 @@
 #include "mpi/coll/checks.hpp"
 
+// This needs the configuration that the header above has brought in.
+#include <ompi/mca/topo/base/base.h>
+
 #include <tuple>
 
+#include "mpi/coll/holds.hpp"
 #include "mpi/coll/supervisor.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/pml/reports.hpp"
@@ -34,12 +38,57 @@ constexpr bool fails_at_once =
 template <auto entry>
 constexpr bool is_landmark = is_among<entry, ORRERY_FORMS(barrier), ORRERY_FORMS(allreduce)>;
 
+template <typename Argument>
+constexpr bool names_types =
+    std::is_same_v<Argument, MPI_Datatype> || std::is_convertible_v<Argument, const MPI_Datatype*>;
+
+/// For a call that has datatypes for what it sends, and others for what it receives. MPI lets a
+/// member pass anything for those that it doesn't use.
+template <auto entry, typename... Arguments>
+void hold_types(coll::Holds& holds, MPI_Comm comm, Arguments... arguments) {
+  const std::tuple all(arguments...);
+  constexpr std::array is_type{names_types<Arguments>...};
+  constexpr std::size_t out = std::ranges::find(is_type, true) - is_type.begin();
+  constexpr std::size_t in =
+      std::find(is_type.begin() + out + 1, is_type.end(), true) - is_type.begin();
+  bool sends = std::get<0>(all) != MPI_IN_PLACE;
+  bool receives = std::get<out + 1>(all) != MPI_IN_PLACE;
+  constexpr bool gathers = is_among<entry, &Table::coll_gather, &Table::coll_gatherv>;
+  if constexpr (gathers || is_among<entry, &Table::coll_scatter, &Table::coll_scatterv>) {
+    const int root = std::get<in + 1>(all);
+    (gathers ? receives : sends) &= root == (OMPI_COMM_IS_INTER(comm) ? MPI_ROOT : comm->c_my_rank);
+    (gathers ? sends : receives) &= root >= 0;
+  }
+  int sources = ompi_group_size(comm->c_remote_group);
+  int destinations = sources;
+  if (is_among<entry, &Table::coll_neighbor_alltoallw>)
+    mca_topo_base_neighbor_count(comm, &sources, &destinations);
+  if (sends) holds.add(std::get<out>(all), destinations);
+  if (receives) holds.add(std::get<in>(all), sources);
+}
+
+/// A call with a request returns without waiting, and its request keeps what it needs.
+template <auto entry, typename... Arguments>
+void hold_objects(coll::Holds& holds, Arguments... arguments) {
+  if constexpr (!(std::is_same_v<Arguments, MPI_Request*> || ...)) {
+    if (!coll::Holds::are_needed()) return;
+    const std::tuple all(arguments...);
+    holds.add(std::get<MPI_Comm>(all));
+    if constexpr ((std::is_same_v<Arguments, MPI_Op> || ...)) holds.add(std::get<MPI_Op>(all));
+    constexpr int type_count = (int{names_types<Arguments>} + ...);
+    if constexpr (type_count == 1) holds.add(std::get<MPI_Datatype>(all));
+    if constexpr (type_count == 2) hold_types<entry>(holds, std::get<MPI_Comm>(all), arguments...);
+  }
+}
+
 /// A nonblocking collective that has started must give its request to the caller.
 template <auto entry, typename... Arguments>
 int checked(Arguments... arguments) {
   constexpr bool blocking = !(std::is_same_v<Arguments, MPI_Request*> || ...);
   constexpr bool persistent = (std::is_same_v<Arguments, MPI_Info> || ...);
   MPI_Comm comm = std::get<MPI_Comm>(std::tuple(arguments...));
+  coll::Holds holds;
+  hold_objects<entry>(holds, arguments...);
   ++coll::Module::of(comm).entries;
   pml::Messenger& messenger = *pml::Messenger::instance;
   pml::Communicator& home = *pml::Communicator::of(comm);
@@ -65,6 +114,8 @@ template <auto entry, typename... Arguments>
 int supervised(Arguments... arguments) {
   constexpr bool blocking = !(std::is_same_v<Arguments, MPI_Request*> || ...);
   MPI_Comm comm = std::get<MPI_Comm>(std::tuple(arguments...));
+  coll::Holds holds;
+  hold_objects<entry>(holds, arguments...);
   ++coll::Module::of(comm).entries;
   const auto call = coll::Module::of(comm).unsupervised.*entry;
   coll::Supervisor* supervisor = coll::Supervisor::instance;

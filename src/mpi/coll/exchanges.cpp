@@ -60,7 +60,7 @@ void allgather_between_groups(Schedule& schedule, const Block& part, const Layou
                   [&](int peer) { receive_block(schedule, packed_part(peer), peer, channel); });
     schedule.wait();
   }
-  broadcast_by_tree(schedule, packed, 0, schedule.reserve_channel(comm->c_local_comm));
+  broadcast_by_tree(schedule, packed, 0, schedule.reserve_channel(schedule.local_comm()));
   for_each_peer(comm, [&](int peer) { schedule.copy(packed_part(peer), all[peer]); });
 }
 
@@ -73,7 +73,7 @@ void broadcast_through_leader(Schedule& schedule, const Block& data, int root) {
     schedule.receive(data, root, across);
     schedule.wait();
   }
-  broadcast_by_tree(schedule, data, 0, schedule.reserve_channel(comm->c_local_comm));
+  broadcast_by_tree(schedule, data, 0, schedule.reserve_channel(schedule.local_comm()));
 }
 
 /// In round r, the ranks whose numbers add up to r swap their blocks. So a member needs a copy of
@@ -243,7 +243,7 @@ void barrier_between_groups(Schedule& schedule) {
     for_each_peer(comm, [&](int peer) { schedule.receive({}, peer, channel); });
     schedule.wait();
   }
-  broadcast_by_tree(schedule, {}, 0, schedule.reserve_channel(comm->c_local_comm));
+  broadcast_by_tree(schedule, {}, 0, schedule.reserve_channel(schedule.local_comm()));
 }
 
 }  // namespace orrery::mpi::coll

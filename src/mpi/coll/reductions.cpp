@@ -22,8 +22,7 @@ Block terms_of(const void* in, const Block& result) {
 
 /// A channel within this rank's own group.
 Channel reserve_local_channel(Schedule& schedule) {
-  MPI_Comm comm = schedule.comm();
-  return schedule.reserve_channel(OMPI_COMM_IS_INTER(comm) ? comm->c_local_comm : comm);
+  return schedule.reserve_channel(schedule.local_comm());
 }
 
 void send_and_wait(Schedule& schedule, const Block& block, int to, Channel channel) {

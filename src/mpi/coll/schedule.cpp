@@ -65,11 +65,15 @@ bool has_roll_call(MPI_Comm comm, bool is_blocking) {
 
 Schedule::Schedule(MPI_Comm comm, Mode mode)
     : comm_(comm),
+      local_comm_(OMPI_COMM_IS_INTER(comm) ? comm->c_local_comm : comm),
       mode_(mode),
       keeps_empty_blocks_(OMPI_COMM_IS_INTER(comm) || Supervisor::instance != nullptr) {
   if (mode != Mode::blocking) steps_.reserve(usual_steps);
   posted_.reserve(usual_steps);
   retain(comm);
+  if (local_comm_ == comm) return;
+  retained_.push_back(reinterpret_cast<opal_object_t*>(local_comm_));
+  OBJ_RETAIN(local_comm_);
 }
 
 Schedule::~Schedule() {
@@ -84,7 +88,6 @@ Channel Schedule::ordered_channel() {
 /// A blocking collective ends before the next begins, so all its messages are in order.
 Channel Schedule::reserve_channel(MPI_Comm comm, int root) {
   if (mode_ == Mode::blocking) return {comm, blocking_tag};
-  if (comm != comm_) retain(comm);
   const auto number = static_cast<int>(Module::of(comm).reserved_tags[root]++ % reserved_tag_count);
   return {comm, shared_tag - 2 * number - (root == MPI_UNDEFINED ? 1 : 2)};
 }

@@ -36,6 +36,8 @@ class Schedule {
   ~Schedule();
 
   [[nodiscard]] MPI_Comm comm() const { return comm_; }
+  /// That of this member's own group. The communicator forgets it when the program frees that.
+  [[nodiscard]] MPI_Comm local_comm() const { return local_comm_; }
   [[nodiscard]] bool is_blocking() const { return mode_ == Mode::blocking; }
   /// If the count at one end of a block is wrongly 0, the other end must not pair with a later
   /// call. Within a group over Orrery, a stamp or a tag sees to that. Elsewhere an empty block is a
@@ -123,6 +125,7 @@ class Schedule {
   }
 
   MPI_Comm comm_;
+  MPI_Comm local_comm_;
   Mode mode_;
   bool keeps_empty_blocks_;
   /// The lists of a collective with a few peers fit in here, which spares it the heap.

@@ -100,6 +100,7 @@ constexpr auto watch = []<typename... Arguments>(auto original, Arguments... arg
   MPI_Comm comm = std::get<MPI_Comm>(all);
   if (ompi_mpi_state >= OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT || ompi_comm_invalid(comm))
     return original(arguments...);
+  const Holds holds(comm);
   constexpr bool is_blocking = !(std::is_same_v<Arguments, MPI_Request*> || ...);
   constexpr bool knows_all_counts = !std::is_same_v<const decltype(has_nothing), decltype(unknown)>;
   if (is_blocking && pml::Messenger::instance != nullptr)

@@ -2,6 +2,7 @@
 // nothing to move or because it refuses them. The other members must hear of those too.
 #pragma once
 
+#include "mpi/coll/holds.hpp"
 #include "mpi/coll/supervisor.hpp"
 #include "mpi/pml/messenger.hpp"
 
@@ -26,6 +27,7 @@ inline std::uint64_t calls_on(MPI_Comm comm) {
 /// has begun any collective there, it counts as one all the same, or as skipped if it has failed.
 int count_call(MPI_Comm comm, bool is_landmark, bool is_blocking, const auto& call) {
   if (!are_calls_counted() || ompi_comm_invalid(comm)) return call();
+  const Holds holds(comm);
   const std::uint64_t calls = calls_on(comm);
   const int error = call();
   pml::Messenger* messenger = pml::Messenger::instance;
