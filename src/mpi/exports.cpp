@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <utility>
@@ -70,6 +71,8 @@ class Rewriting {
   bool run() {
     while (!has_failed_ && find_symbols()) for_each_library<&Rewriting::change_symbols>();
     for_each_library<&Rewriting::change_uses>();
+    find_profilers();
+    for_each_library<&Rewriting::change_copies>();
     return !has_failed_;
   }
 
@@ -126,7 +129,45 @@ class Rewriting {
     }
   }
 
+  /// Those are the libraries that have a function of their own in front of one of these.
+  void find_profilers() {
+    const link_map* libmpi = library_around(within_libmpi());
+    const link_map* library = libmpi;
+    while (library->l_prev != nullptr) library = library->l_prev;
+    for (; library != nullptr && !exports_.empty(); library = library->l_next) {
+      void* handle = ::dlopen(library->l_name, RTLD_LAZY | RTLD_NOLOAD);
+      if (handle == nullptr) continue;
+      const auto is_replaced = [&](const Export& item) {
+        void* found = item.name[0] == 'P' ? ::dlsym(handle, item.name + 1) : nullptr;
+        return found != item.wrapper && library_around(found) == library;
+      };
+      if (library != libmpi && std::ranges::any_of(exports_, is_replaced))
+        profilers_.push_back(library->l_addr);
+      ::dlclose(handle);
+    }
+  }
+
+  /// A profiler may have looked up the next layer when it was loaded. This reads the gaps between
+  /// its variables too.
+  __attribute__((no_sanitize("address", "thread"))) void change_copies(
+      const dl_phdr_info& library) {
+    if (std::ranges::count(profilers_, library.dlpi_addr) == 0) return;
+    for (const auto& segment : segments_of(library)) {
+      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
+      const Address start = library.dlpi_addr + segment.p_vaddr;
+      for (Address at = start & -sizeof(Address); at < start + segment.p_memsz;
+           at += sizeof(Address)) {
+        auto* place = reinterpret_cast<void**>(at);
+        for (const Export& item : exports_) {
+          if (*place == *item.original)
+            has_failed_ |= !store(reinterpret_cast<Address>(item.wrapper), place, library);
+        }
+      }
+    }
+  }
+
   std::vector<Export> exports_;
+  std::vector<Address> profilers_;                ///< Where each is loaded.
   std::vector<std::pair<void*, void*>> symbols_;  ///< Where each has its value, and the wrapper.
   bool has_failed_ = false;
 };

@@ -3,8 +3,8 @@
 //
 // The function's entry gets a jump to the wrapper, so a profiling library stays in front of that.
 // Where the entry can't be changed, the wrapper's address replaces the function's in libmpi's table
-// of symbols, and wherever the dynamic linker has already put that. An address that the program has
-// copied before then still leads past such a wrapper.
+// of symbols, wherever the dynamic linker has already put that, and in the variables of profiling
+// libraries. An address that has been copied to any other place still leads past such a wrapper.
 #pragma once
 
 #include <initializer_list>
@@ -25,10 +25,10 @@ bool wrap_exports(std::initializer_list<Export> exports, const char* library = n
 template <auto function, auto around>
 struct Wrapper;
 
-template <typename... Arguments, int (*function)(Arguments...), auto around>
+template <typename Result, typename... Arguments, Result (*function)(Arguments...), auto around>
 struct Wrapper<function, around> {
   static Export of(const char* name) { return {name, reinterpret_cast<void*>(call), &original}; }
-  static int call(Arguments... arguments) {
+  static Result call(Arguments... arguments) {
     return around(reinterpret_cast<decltype(function)>(original), arguments...);
   }
 

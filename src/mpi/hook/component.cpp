@@ -8,13 +8,14 @@
 #include "mpi/hook/communicators.hpp"
 #include "mpi/hook/datatypes.hpp"
 #include "mpi/hook/external32.hpp"
+#include "mpi/hook/fortran.hpp"
 #include "mpi/hook/ob1.hpp"
 #include "mpi/hook/parameters.hpp"
 #include "mpi/hook/waiting.hpp"
 #include "mpi/interposition.hpp"
 #include "mpi/io/refusals.hpp"
 #include "mpi/open_mpi.hpp"
-#include "mpi/pml/fortran_waits.hpp"
+#include "mpi/osc/refusals.hpp"
 #include "mpi/pml/reports.hpp"
 #include "mpi/pml/topologies.hpp"
 #include "mpi/version.hpp"
@@ -31,19 +32,18 @@ void prepare_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*p
 }
 
 bool watch_calls() {
-  if (pml::Messenger::instance != nullptr)
-    return coll::watch_unseen_calls() && io::watch_refusals() && pml::mend_fortran_waits();
-  if (coll::Supervisor::instance == nullptr) return coll::watch_unseen_calls();
-  coll::Supervisor::instance->start();
-  pml::watch_reports();
-  return coll::watch_unseen_calls() && io::watch_refusals();
+  if (coll::Supervisor::instance != nullptr) {
+    coll::Supervisor::instance->start();
+    pml::watch_reports();
+  }
+  return coll::watch_unseen_calls() && io::watch_refusals() && osc::watch_refused_fences();
 }
 
 void mend_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*provided*/) {
   mend_external32();
   mend_waiting();
   if (watch_calls() && mend_datatypes() && mend_communicators() && mend_ob1() &&
-      pml::mend_mappings())
+      pml::mend_mappings() && mend_fortran())
     return;
   std::fputs(
       "orrery: MPI_Init fails, because this Open MPI was linked so that Orrery can't wrap the "

@@ -22,9 +22,19 @@ int after_synchronizing(Service::Lock& held, int error) {
 
 int Window::fence(int assertions) {
   Lock held = service_.lock();
-  if (is_checked() && (is_passive() || targets_)) return MPI_ERR_RMA_SYNC;
+  if (is_checked() && (is_passive() || targets_)) {
+    held.unlock();
+    refuse_fence();
+    return MPI_ERR_RMA_SYNC;
+  }
   fenced_ = (assertions & MPI_MODE_NOSUCCEED) == 0;
   return after_synchronizing(held, pass_barrier(held));
+}
+
+void Window::refuse_fence() {
+  const Lock held = service_.lock();
+  barrier_.refuse();
+  service_.exchange().dispatch();
 }
 
 int Window::finish() {
@@ -47,7 +57,8 @@ int Window::pass_barrier(Lock& held) {
       [&] { return barrier_.is_passed() || barrier_.is_broken(); });
   const auto shortfall = shortfalls_.extract(number);
   if (shortfall && error == MPI_SUCCESS) error = shortfall.mapped();
-  return barrier_.is_passed() ? error : outcome(error_of_loss);
+  if (barrier_.is_passed()) return error;
+  return barrier_.is_broken_for_refusal() ? MPI_ERR_RMA_SYNC : outcome(error_of_loss);
 }
 
 /// This and `start` leave a loss to the call that ends the epoch, which the live members wait for.

@@ -6,31 +6,58 @@ namespace orrery::mpi::osc {
 
 void Barrier::enter() {
   round_ = 0;
+  ++entered_;
   if (broken_ || is_passed()) return;
-  tell(round_, Kind::arrival);
+  arrive();
   proceed();
 }
 
-void Barrier::take_arrival(int round) {
-  ++arrivals_.at(round);
+void Barrier::refuse() {
+  ++refusals_;
+  if (broken_ || !has_round(0)) return;
+  tell(
+      0,
+      {.kind = Kind::refusal, .detail = static_cast<std::int32_t>(entered_), .attempt = refusals_});
+}
+
+void Barrier::take_arrival(int round, std::uint16_t refusals) {
+  arrivals_.at(round).push_back(refusals);
+  if (!broken_) proceed();
+}
+
+void Barrier::take_refusal(std::uint32_t barriers, std::uint16_t refusals) {
+  heard_.emplace(barriers, refusals);
   if (!broken_) proceed();
 }
 
 void Barrier::proceed() {
-  while (!is_passed() && arrivals_[round_] > 0) {
-    --arrivals_[round_++];
-    if (!is_passed()) tell(round_, Kind::arrival);
+  if (heard_ && static_cast<std::int32_t>(entered_ - heard_->first) > 0) {
+    const auto missed = static_cast<std::int16_t>(heard_->second - refusals_);
+    heard_.reset();
+    if (missed > 0) return break_down(true);
+  }
+  while (!is_passed() && !arrivals_[round_].empty()) {
+    auto& waiting = arrivals_[round_];
+    if (waiting.front() != refusals_) return break_down(true);
+    waiting.erase(waiting.begin());
+    ++round_;
+    if (!is_passed()) arrive();
   }
 }
 
-void Barrier::break_down() {
+void Barrier::break_down(bool for_refusal) {
   if (std::exchange(broken_, true)) return;
-  for (int round = 0; has_round(round); ++round) tell(round, Kind::breakdown);
+  is_for_refusal_ = for_refusal;
+  for (int round = 0; has_round(round); ++round)
+    tell(round, {.kind = Kind::breakdown, .attempt = static_cast<std::uint16_t>(for_refusal)});
 }
 
-void Barrier::tell(int round, Kind kind) {
-  const int to = (roster_.own_rank() + (1 << round)) % roster_.size();
-  roster_.tell(to, {.kind = kind, .detail = round});
+void Barrier::arrive() {
+  tell(round_, {.kind = Kind::arrival, .detail = round_, .attempt = refusals_});
+}
+
+void Barrier::tell(int round, const Record& record) {
+  roster_.tell((roster_.own_rank() + (1 << round)) % roster_.size(), record);
 }
 
 }  // namespace orrery::mpi::osc

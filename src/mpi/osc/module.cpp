@@ -127,6 +127,10 @@ int free_window(MPI_Win handle) {
 
 }  // namespace
 
+bool Module::is_in(MPI_Win handle) {
+  return handle->w_osc_module->osc_free == free_window;
+}
+
 // MPI asks less of a local flush, but libraries count on what it covers having arrived.
 Module::Module()
     : ompi_osc_base_module_t{

@@ -17,6 +17,8 @@ struct SharedPart {
 struct Module : ompi_osc_base_module_t {
   /// Fills in the table of calls.
   Module();
+  /// The user may have named one of Open MPI's components instead.
+  static bool is_in(MPI_Win handle);
 
   std::optional<Mapping> memory;
   std::optional<Mapping> own_file;  ///< The one that the neighbours map too.

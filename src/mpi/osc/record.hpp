@@ -24,8 +24,9 @@ enum class Kind : std::uint8_t {
   shortfall,  ///< Likewise, for a store that has failed before the barrier numbered `attempt`.
   stale_key,  ///< The sender's key to the receiver's part no longer works.
   key,        ///< The payload is the one that does, if there is any.
-  arrival,    ///< At a barrier. `detail` is the round.
-  breakdown,  ///< The sender's barriers fail from now on.
+  arrival,    ///< At a barrier. `detail` is the round, and `attempt` the sender's refused fences.
+  refusal,    ///< Of a fence. `detail` is the barriers so far, and `attempt` as in an arrival.
+  breakdown,  ///< The sender's barriers fail from now on. `attempt` is 1 if that is for a refusal.
   departure,  ///< The sender no longer has the window.
 };
 

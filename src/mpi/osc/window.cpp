@@ -220,8 +220,9 @@ void Window::take(Peer from, const Record& record, Body body) {
       return;
     }
     case Kind::key: return origin_.take_key(sender, body);
-    case Kind::arrival: return barrier_.take_arrival(record.detail);
-    case Kind::breakdown: return barrier_.break_down();
+    case Kind::arrival: return barrier_.take_arrival(record.detail, record.attempt);
+    case Kind::refusal: return barrier_.take_refusal(record.detail, record.attempt);
+    case Kind::breakdown: return barrier_.break_down(record.attempt != 0);
     case Kind::departure:
       neighbours_.shut_out(sender);
       return lose(sender, "it has given the window up");

@@ -36,6 +36,8 @@ class Window {
 
   // These are in active_target.cpp. Ranks are the window's.
   int fence(int assertions);
+  /// For a fence that fails for its arguments.
+  void refuse_fence();
   /// Returns once every member has called it, and so has no more use for the window.
   int finish();
   int post(std::vector<int> origins);

@@ -1,14 +1,9 @@
 #include "mpi/pml/fortran_waits.hpp"
 
-#include <dlfcn.h>
-
 #include <array>
-#include <string>
 #include <utility>
 
 #include "mpi/exports.hpp"
-#include "mpi/interposition.hpp"
-#include "mpi/linkage.hpp"
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::pml {
@@ -35,6 +30,23 @@ struct Binding;
 template <Name name, std::size_t... places>
 struct Binding<name, std::index_sequence<places...>> {
   static void call(Argument<places>... arguments) {
+    if constexpr (name == Name::get_status) {
+      get_status(arguments...);
+    } else {
+      pass_on(arguments...);
+    }
+  }
+
+  /// Given MPI_STATUS_IGNORE, Open MPI's says of any request that it isn't over, even of a null
+  /// one.
+  static void get_status(MPI_Fint* request, MPI_Fint* over, MPI_Fint* status, MPI_Fint* error) {
+    MPI_Fint null = MPI_REQUEST_NULL->req_f_to_c_index;
+    std::array<MPI_Fint, sizeof(MPI_Status) / sizeof(MPI_Fint)> spare{};
+    pass_on(&null, over, status, error);
+    pass_on(request, over, *over != 0 ? status : spare.data(), error);
+  }
+
+  static void pass_on(Argument<places>... arguments) {
     FortranWait wait;
     FortranWait* outer = std::exchange(FortranWait::current, &wait);
     reinterpret_cast<decltype(&call)>(original)(arguments...);
@@ -55,20 +67,9 @@ Export wrapper(const char* symbol) {
   return {symbol, reinterpret_cast<void*>(Wrapped::call), &Wrapped::original};
 }
 
-constexpr const char* bindings = "libmpi_mpifh.so.40";
-
-/// A program that loads its Fortran code later then gets the bindings that have been wrapped.
-bool keep_bindings_loaded() {
-  if (::dlopen(bindings, RTLD_LAZY | RTLD_NOLOAD) != nullptr) return true;
-  const std::string libmpi = library_around(within_libmpi())->l_name;
-  const std::string path = libmpi.substr(0, libmpi.rfind('/') + 1) + bindings;
-  return ::dlopen(path.c_str(), RTLD_LAZY) != nullptr;
-}
-
 }  // namespace
 
-bool mend_fortran_waits() {
-  if (!keep_bindings_loaded()) return true;
+bool mend_fortran_waits(const char* bindings) {
   return wrap_exports(
       {
           wrapper<Name::wait, 3>("ompi_wait_f"),

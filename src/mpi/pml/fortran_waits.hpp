@@ -12,7 +12,7 @@ struct FortranWait {
   bool has_pending = false;  ///< MPI_Testall has said that all are over, though some are not.
 };
 
-/// Returns whether that worked, or Open MPI has no bindings for Fortran.
-bool mend_fortran_waits();
+/// `bindings` names the library, which must be loaded. Returns whether that worked.
+bool mend_fortran_waits(const char* bindings);
 
 }  // namespace orrery::mpi::pml

@@ -1,0 +1,131 @@
+// The bindings are neither loaded nor kept loaded from here. They know MPI_IN_PLACE and its like by
+// addresses that are settled when they are loaded, and those must be the ones of the code that
+// loads them. So code that comes after MPI_Init is noticed when a handle is next converted.
+#include "mpi/hook/fortran.hpp"
+
+#include <dlfcn.h>
+#include <link.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstring>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "mpi/exports.hpp"
+#include "mpi/open_mpi.hpp"
+#include "mpi/pml/fortran_waits.hpp"
+
+// This needs the configuration that the headers above have brought in.
+#include <ompi/mca/topo/base/base.h>
+
+namespace orrery::mpi::hook {
+namespace {
+
+constexpr const char* bindings = "libmpi_mpifh.so.40";
+
+/// What this thread's next MPI_Comm_size says, or else 0.
+thread_local int feigned_size = 0;
+
+constexpr auto give_size = [](auto original, MPI_Comm comm, int* size) {
+  if (feigned_size == 0) return original(comm, size);
+  *size = std::exchange(feigned_size, 0);
+  return MPI_SUCCESS;
+};
+
+/// The binding of MPI_Neighbor_alltoallw converts as many datatypes as MPI_Comm_size says, and not
+/// one for each neighbour. So it is given a size that covers both lists, and lists of that length.
+template <typename... Rest>
+struct NeighbourExchange {
+  static void call(void* out, void* out_counts, void* out_offsets, MPI_Fint* out_types, void* in,
+                   void* counts, void* offsets, MPI_Fint* types, MPI_Fint* handle, Rest... rest) {
+    MPI_Comm comm = PMPI_Comm_f2c(*handle);
+    int sources = 0;
+    int destinations = 0;
+    if (!ompi_comm_invalid(comm) && OMPI_COMM_IS_TOPO(comm))
+      mca_topo_base_neighbor_count(comm, &sources, &destinations);
+    const int size = std::max({sources, destinations, 1});
+    std::vector<MPI_Fint> lists(2 * static_cast<std::size_t>(size), PMPI_Type_c2f(MPI_BYTE));
+    std::copy_n(out_types, destinations, lists.begin());
+    std::copy_n(types, sources, lists.begin() + size);
+    feigned_size = size;
+    reinterpret_cast<decltype(&call)>(original)(out, out_counts, out_offsets, lists.data(), in,
+                                                counts, offsets, &lists[size], handle, rest...);
+    feigned_size = 0;
+  }
+  static Export of(const char* name) { return {name, reinterpret_cast<void*>(call), &original}; }
+
+  static inline void* original = nullptr;
+};
+
+bool wrap_bindings() {
+  static const bool feigns_sizes = wrap_exports({ORRERY_WRAPPER(PMPI_Comm_size, give_size)});
+  constexpr const char* persistent =
+      OMPI_MAJOR_VERSION < 5 ? "ompix_neighbor_alltoallw_init_f" : "ompi_neighbor_alltoallw_init_f";
+  return feigns_sizes && pml::mend_fortran_waits(bindings) &&
+         wrap_exports({NeighbourExchange<void*>::of("ompi_neighbor_alltoallw_f"),
+                       NeighbourExchange<void*, void*>::of("ompi_ineighbor_alltoallw_f"),
+                       NeighbourExchange<void*, void*, void*>::of(persistent)},
+                      bindings);
+}
+
+/// It changes when the function is wrapped, and when its library is loaded anew.
+std::pair<void*, std::uint64_t> entry_of_wait(void* library) {
+  void* entry = ::dlsym(library, "ompi_wait_f");
+  std::uint64_t code = 0;
+  if (entry != nullptr) std::memcpy(&code, entry, sizeof(code));
+  return {entry, code};
+}
+
+enum class Outcome { absent, mended, failed };
+
+Outcome mend_if_loaded() {
+  static std::pair<void*, std::uint64_t> mended;
+  void* library = ::dlopen(bindings, RTLD_LAZY | RTLD_NOLOAD);
+  if (library == nullptr) return Outcome::absent;
+  const bool has_worked = entry_of_wait(library) == mended || wrap_bindings();
+  mended = entry_of_wait(library);
+  ::dlclose(library);
+  return has_worked ? Outcome::mended : Outcome::failed;
+}
+
+std::uint64_t libraries_ever_loaded() {
+  std::uint64_t count = 0;
+  const auto read = [](dl_phdr_info* library, std::size_t, void* result) {
+    *static_cast<std::uint64_t*>(result) = library->dlpi_adds;
+    return 1;
+  };
+  ::dl_iterate_phdr(read, &count);
+  return count;
+}
+
+constexpr auto look_for_bindings = [](auto original, auto handle) {
+  static std::atomic<std::uint64_t> seen = 0;
+  static std::mutex mutex;
+  if (const std::uint64_t loaded = libraries_ever_loaded(); loaded != seen) {
+    const std::scoped_lock held(mutex);
+    if (mend_if_loaded() == Outcome::failed)
+      opal_output(0, "orrery: Open MPI's bindings for Fortran can't be mended");
+    seen = loaded;
+  }
+  return original(handle);
+};
+
+/// Unlike a library that the program is linked with, one that it has opened may be closed again.
+bool is_linked_with_bindings() {
+  return ::dlsym(::dlopen(nullptr, RTLD_LAZY), "ompi_wait_f") != nullptr;
+}
+
+}  // namespace
+
+bool mend_fortran() {
+  if (mend_if_loaded() == Outcome::failed) return false;
+  return is_linked_with_bindings() ||
+         wrap_exports({ORRERY_WRAPPER(PMPI_Comm_c2f, look_for_bindings),
+                       ORRERY_WRAPPER(PMPI_Comm_f2c, look_for_bindings),
+                       ORRERY_WRAPPER(PMPI_Request_c2f, look_for_bindings),
+                       ORRERY_WRAPPER(PMPI_Request_f2c, look_for_bindings)});
+}
+
+}  // namespace orrery::mpi::hook
