@@ -54,4 +54,8 @@ bool survives_splicing(std::optional<pid_t> survivor) {
   return child_survives();
 }
 
+bool has_call_filter() {
+  return ::prctl(PR_GET_SECCOMP) > 0;
+}
+
 }  // namespace orrery::ipc

@@ -12,4 +12,7 @@ namespace orrery::ipc {
 /// only if it has as many filters, and so as a rule the same.
 bool survives_splicing(std::optional<pid_t> survivor = {});
 
+/// Whether the calling thread has any filter. It takes one quick call.
+bool has_call_filter();
+
 }  // namespace orrery::ipc

@@ -11,7 +11,8 @@ and its machine may be switched off. So ending the leave at 5 s loses a message 
 involved carry on throughout". Handing the bytes to the agent only moves the wait to the launcher, and loses them when the machine goes. A late error was preferred to lost data.
 
 A leave that returned its error and let a thread finish was built in fbcbce4, and undone, since it [lost confirmed messages](lingering-leave-loses-confirmed-messages.md). It could be tried again if the agent
-took the end of such a process for its leave. The unfinished sends to live peers would still be lost then.
+took the end of such a process for its leave. The unfinished sends to live peers would still be lost then, and a released manual says that a leave which gives this error has gone ahead.
+To have the live peer collect the bytes within its budget [needs a new protocol](wildcard-waits-behind-a-leavers-send.md), and would not help past 8 MB.
 
 **Cost.** If the live peer waits for the leaver's recovery before it receives, both wait for ever. A `flush` before the leave avoids that.
 

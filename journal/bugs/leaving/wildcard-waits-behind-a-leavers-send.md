@@ -8,4 +8,12 @@
 
 **Fix.** None has been built. To fail the wildcard would break correct programs whose workers leave early, and `LastSend` forbids it. To end the leave would lose a message between two live ranks. The library can't tell an early return from a clean one.
 
+Three further ways were weighed, and not built:
+
+| Way | Why not |
+|---|---|
+| The destructor returns at once, and a handler at exit, which knows the status, does the waiting | A correct program that ends by `_exit` or `exec` would lose its buffer-only sends. |
+| The receiver collects the leaver's payloads within its budget for unexpected bytes | A collection is one record of at most 256 KB, so this needs a new protocol. Past 8 MB the hang would stay. |
+| The wildcard fails once every other member is done sending | It may be a listener that nobody waits for, or wait for another thread's send. With a third rank the hang would stay. |
+
 **Test.** The case of this name, which is marked as open.
