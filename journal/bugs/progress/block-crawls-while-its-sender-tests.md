@@ -4,8 +4,13 @@
 
 **Found by.** The independent test of matching and local paths, by a model.
 
-**Likely cause.** RingTransfers::advance (src/core/match/ring_transfers.cpp) writes at most four chunks for each call of the sender's, and either end gives the transfer back to the agent only once nothing at all has moved for 300 us. So any call more often than that keeps a slow transfer with the ranks. PairBroker::begin_transfer leaves them blocks of any length if the agent has no spare core, and up to 64 of 4 MB each otherwise.
+A receiver that tests does the same if its ring is small: with a budget of 1 MB and a test every 60 us, 4 of 15 blocks took 140 to 430 ms. With a ring of 512 KB it did not show.
 
-**Fix.** None has been tried. The finder's idea: Give up by the rate and not by the last move, for example once a transfer has taken 1 ms longer than its bytes would at 2 GB/s. From the code, a receiver that tests between pieces of compute has the same effect, with a ring's worth for each call.
+**Cause.** `RingTransfers::advance` writes at most four chunks for each call of the sender's, and either end gave the transfer back to the agent only once nothing at all had moved for 300 us. So any call more often than that kept a slow transfer with the ranks.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** Either end also gives up once the transfer is 10 ms behind a pace of 4 GB/s, which the endpoint's transfers share. That is about what the agent moves here, and rings move 5 to 7 GB/s. The blocks of the case then take 52 to 63 ms.
+The finder's 2 GB/s would let 256 MB take 128 ms, which is over the bound. A limit on the time alone would take all long blocks from the rings, though those are quicker when both ends wait.
+
+**Cost.** Where rings are slower than 4 GB/s though both ends wait, the agent moves the rest of a long block.
+
+**Test.** The case of this name, and `PairRings.LeaveABlockToTheAgentWhenBothEndsOnlyTestNowAndThen`.

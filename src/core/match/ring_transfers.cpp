@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint64_t residence_window = 2 * mebibyte;
 /// In one call, so that the other direction and the endpoint's other threads get their turns.
 constexpr int most_chunks = 4;
+/// About what the agent moves, for all of an endpoint's transfers together.
+constexpr std::uint64_t bytes_per_nanosecond = 4;
 
 template <typename List, typename Unwanted>
 void remove_from(List& list, Unwanted unwanted) {
@@ -47,7 +49,7 @@ bool RingTransfers::take_chunk(wire::PeerId source, std::uint64_t serial, std::u
                          transfer->buffer.holds(offset, bytes.size()) &&
                          can_copy(*transfer, bytes.size()) &&
                          host_.write_buffer(transfer->buffer.address + offset, bytes);
-  if (is_copied) transfer->copied += bytes.size();
+  if (is_copied) count_chunk(*transfer, bytes.size());
   note_move(pulls_, source);
   if (!is_copied || transfer->copied == transfer->buffer.length) {
     end_pull(*transfer);
@@ -61,7 +63,11 @@ void RingTransfers::advance(Instant now) {
   for (int count = 0; count < most_chunks && push_next(); ++count) continue;
   for (Transfers* transfers : {&pushes_, &pulls_}) {
     for (Transfer& transfer : *transfers) {
-      if (std::exchange(transfer.has_moved, false)) transfer.expires_at = now + patience;
+      if (!transfer.begun_at) transfer.begun_at = now;
+      if (std::exchange(transfer.has_moved, false)) {
+        transfer.expires_at =
+            std::min(now + patience, *transfer.begun_at + transfer.earned + greatest_lag);
+      }
     }
   }
   expire(now);
@@ -85,6 +91,12 @@ void RingTransfers::note_move(Transfers& transfers, wire::PeerId peer) {
   for (Transfer& transfer : transfers) transfer.has_moved |= transfer.peer == peer;
 }
 
+void RingTransfers::count_chunk(Transfer& transfer, std::uint64_t length) {
+  transfer.copied += length;
+  const std::uint64_t shared_length = length * (pushes_.size() + pulls_.size());
+  transfer.earned += std::chrono::nanoseconds(shared_length / bytes_per_nanosecond);
+}
+
 bool RingTransfers::can_copy(Transfer& transfer, std::uint64_t length) {
   if (transfer.copied + length <= transfer.resident) return true;
   const std::uint64_t window = std::min(residence_window, transfer.buffer.length - transfer.copied);
@@ -101,7 +113,7 @@ bool RingTransfers::push_next() {
     const bool is_written =
         can_copy(*transfer, length) && sender_.send_chunk(transfer->peer, transfer->serial, offset,
                                                           transfer->buffer.part(offset, length));
-    transfer->copied += length;
+    count_chunk(*transfer, length);
     note_move(pushes_, transfer->peer);
     if (!is_written) end_push(*transfer);
     const bool is_over = !is_written || transfer->copied == transfer->buffer.length;

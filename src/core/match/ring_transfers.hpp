@@ -22,6 +22,9 @@ class RingTransfers {
  public:
   /// A pair gives up once it has moved nothing for this long, which covers the waking of a sleeper.
   static constexpr Duration patience = 300us;
+  /// An end that only tests now and then keeps a transfer moving, but at the pace of its calls. So
+  /// one is also given up once it has fallen this far behind the pace that the agent would keep.
+  static constexpr Duration greatest_lag = 10ms;
 
   RingTransfers(PairHost& host, PairSender& sender, PolledWords& words)
       : host_(host), sender_(sender), words_(words) {}
@@ -42,7 +45,7 @@ class RingTransfers {
 
   /// For a thread that waits or tests, after it has read the rings: writes what they have room for.
   void advance(Instant now);
-  /// Gives up the transfers that `advance` has not seen moving lately.
+  /// Gives up the transfers that `advance` has not seen moving lately, and those that lag.
   void expire(Instant now);
 
  private:
@@ -57,11 +60,14 @@ class RingTransfers {
     std::uint64_t copied = 0;
     std::uint64_t resident = 0;  ///< So many bytes have been found to be in memory.
     Instant expires_at;
-    bool has_moved = true;  ///< Any transfer of its pair, since the last `advance`.
+    std::optional<Instant> begun_at;  ///< When `advance` first saw it.
+    Duration earned{};                ///< What the agent would have taken for the bytes so far.
+    bool has_moved = true;            ///< Any transfer of its pair, since the last `advance`.
   };
   using Transfers = absl::InlinedVector<Transfer, limit>;
 
   static void note_move(Transfers& transfers, wire::PeerId peer);
+  void count_chunk(Transfer& transfer, std::uint64_t length);
   /// Whether the next bytes can be copied without waiting for a page.
   bool can_copy(Transfer& transfer, std::uint64_t length);
   /// Writes one chunk of the oldest transfer that has room, and puts that last. False without one.

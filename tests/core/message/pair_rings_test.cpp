@@ -170,6 +170,15 @@ TEST_F(RingTransfers, LeaveTheRestToTheAgentWhenBothEndsCompute) {
   EXPECT_LT(copied(), length / 2);
 }
 
+TEST_F(PairRings, LeaveABlockToTheAgentWhenBothEndsOnlyTestNowAndThen) {
+  sender.library().pairs().between_calls = receiver.library().pairs().between_calls = 200us;
+  const Operation& receive = receiver.receive(sender.id(), {.length = 16 * mebibyte});
+  sender.send(receiver.id(), {.length = 16 * mebibyte});
+  EXPECT_EQ(world.outcome(receive), Cause::none);
+  EXPECT_THAT(receiver.library().pairs().chunk_bytes,
+              testing::AllOf(testing::Gt(0), testing::Lt(8 * mebibyte)));
+}
+
 TEST_F(RingTransfers, LeaveTheRestToTheAgentWhenTheSenderIsStopped) {
   world.stop(sender);
   EXPECT_EQ(world.outcome(receive), Cause::none);

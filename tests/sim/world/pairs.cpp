@@ -88,7 +88,7 @@ void Pairs::note_completion(wire::RequestId request) {
 /// Now and then the application computes for long enough that a transfer is given up.
 void Pairs::advance_soon() {
   if (!words_.has_transfers() || std::exchange(advances_soon_, true)) return;
-  world_.timeline.after(is_computing || has_bad_luck() ? Duration{1ms} : 10us, [this] {
+  world_.timeline.after(is_computing || has_bad_luck() ? Duration{1ms} : between_calls, [this] {
     advances_soon_ = false;
     process_.library().read_soon(true);
   });

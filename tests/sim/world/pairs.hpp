@@ -42,6 +42,7 @@ class Pairs final : core::PairHost {
   void note_completion(wire::RequestId request);
 
   bool is_computing = false;      ///< If so, no thread of the application advances the transfers.
+  Duration between_calls = 10us;  ///< Of that thread, otherwise.
   std::uint64_t chunk_bytes = 0;  ///< That have been received.
 
  private:
