@@ -25,6 +25,11 @@ constexpr std::uint64_t charge_for(std::uint64_t length) {
   return round_up(length, 64);
 }
 
+/// The part of that budget which new messages leave free while the matcher reads ahead.
+constexpr std::uint64_t read_ahead_share(std::uint64_t budget_bytes) {
+  return budget_bytes / 8;
+}
+
 /// Names a send that waits for its receiver.
 struct Ticket {
   PeerId source;
@@ -56,6 +61,8 @@ struct MatcherStatus {
   /// Unless it is 0, the rank has memory for little more than what is on its way, and the agent
   /// treats it as being at the cap on envelopes.
   std::atomic<std::uint64_t> lacks_memory;
+  /// Unless it is 0, many short payloads are left with their senders. See `core::ReadAhead`.
+  std::atomic<std::uint64_t> reads_ahead;
   /// Has the bit of each machine from which some waiting receive accepts messages.
   std::atomic<std::uint64_t> awaited_machines;
   /// Of the payloads that are kept. These two only serve the statistics.

@@ -4,8 +4,23 @@
 
 **Found by.** The independent test of stress and long jobs, by a model.
 
-**Likely cause.** src/core/match/kept_messages.cpp: `collect_if_room` runs only when an envelope arrives. A payload that has once been declined is fetched after its match, with a round trip through both agents for each receive. Buffer-only sends let the sender leave a million such, and it adds more as they go.
+**Cause.** The matcher asked for a declined payload only as its envelope arrived. After that it was fetched at its match, with a round trip through both agents for each receive. Buffer-only sends let the sender leave a million such, and it added more as they went.
 
-**Fix.** None has been tried. The finder's idea: Whenever half of the budget is free, collect the oldest declined payloads in batches.
+**Fix.** `ReadAhead` collects the payloads that follow the messages being received: those that the same receive would accept, or else all of its source. It keeps up to 8,192 or a sixteenth of the budget ahead, and looks again after a quarter of that, or at a miss.
+Each match pays for 64 steps of those looks, so receives in a random order can't make them quadratic.
 
-**Test.** The case of this name, which is marked as open.
+The finder's idea was to collect the oldest payloads whenever half of the budget is free. It was not built, for two reasons. That is also when the sender is invited, so its newest messages would take the room and keep it for a million receives.
+And a second sender, whose messages all came later, would get none. So while 256 short payloads are left behind, the matcher says so in its status, and new messages leave an eighth of the budget free.
+
+| Receives in a millisecond, on four cores of a busy host | From memory | Past the budget |
+|---|---|---|
+| Before | about 2,000 | 4 to 10 |
+| A window of 2,048 | 1,700 to 2,400 | 355 to 480 |
+| **A window of 8,192** | 1,700 to 2,200 | 570 to 730 |
+
+What is left is the agents' work for each collection, of which no part stands out in a profile.
+
+**Cost.** A rank with that many payloads left behind has seven eighths of its budget for new messages. `MatcherStatus` has a further word, so the wire is version 13.
+A budget that is full of messages which stay unreceived leaves no room, and other messages are then still fetched one by one, as the contract says.
+
+**Test.** The case of this name, [that of the collectives](streams-of-small-collectives-slow-a-hundredfold.md), and `ReadAhead.*` for the native interface, in the simulation.

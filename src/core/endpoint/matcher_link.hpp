@@ -61,6 +61,7 @@ struct Credit {
   std::uint64_t bytes = 0;
   std::uint64_t ring_capacity = 0;     ///< Of the pair rings to this endpoint.
   bool lacks_memory = false;           ///< As in the MatcherStatus.
+  bool reads_ahead = false;            ///< Likewise.
   bool needs_rings_back = false;       ///< A payload has not fitted beside them.
   std::set<wire::MachineId> declined;  ///< The machines that were told to send no payloads.
   std::array<std::uint16_t, wire::MatcherStatus::machine_classes> unawaited_seen{};

@@ -74,6 +74,10 @@ void Arrivals::present(ContextQueues& queues, const Envelope& envelope) {
 void Arrivals::hand_over(const PostedReceive& receive, ContextQueues& queues,
                          UnexpectedQueue& queue, PoolIndex message) {
   const Delivery outcome = offer(receive, queues.context, queue[message]);
+  if (parts_.messages.are_many_left_behind() && outcome != Delivery::refused &&
+      &queue == &queues.unexpected && parts_.deliveries.has_notices()) [[unlikely]] {
+    read_ahead_.note_match(queues, message, receive.pattern);
+  }
   if (outcome == Delivery::lent)
     lend(receive.request, queues, &queue == &queues.unexpected ? message : no_index);
   if (outcome == Delivery::taken || outcome == Delivery::lent) queue.take(message);

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "core/match/claims.hpp"
+#include "core/match/read_ahead.hpp"
 #include "core/match/searcher.hpp"
 
 namespace orrery::core {
@@ -69,6 +70,7 @@ class Arrivals {
             PoolIndex message);
 
   MatcherParts parts_;
+  ReadAhead read_ahead_{parts_.messages};
   Stamp latest_;  ///< Of the last arrival, which is all that the matcher knows of the time.
   bool is_receiving_ = true;
 };

@@ -20,12 +20,6 @@
 
 namespace orrery::core {
 
-/// Names a message that lacks its payload.
-using MessageKey = std::pair<std::uint32_t, std::uint64_t>;
-inline MessageKey key_of(const wire::Ticket& ticket) {
-  return {ticket.source.packed(), ticket.sequence.value};
-}
-
 /// A copy that the host has yet to make, or whose payload has yet to come.
 struct PendingCopy {
   wire::CompletionReport report;
@@ -118,6 +112,7 @@ class Deliveries {
   std::optional<PendingCopy> take_any_undecided(bool only_abandoned);
   /// Without them, a receive that would have to wait for one fails, and leaves its message.
   void set_has_notices(bool has) { has_notices_ = has; }
+  [[nodiscard]] bool has_notices() const { return has_notices_; }
   /// For any request that is in no queue. The agent is told too.
   void abandon(wire::RequestId request);
   /// The agent takes no more commands.

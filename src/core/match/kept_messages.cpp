@@ -1,6 +1,14 @@
 #include "core/match/kept_messages.hpp"
 
+#include "base/invariant.hpp"
+
 namespace orrery::core {
+namespace {
+
+/// Fewer round trips than this are not worth a part of the budget.
+constexpr std::size_t many_left_behind = 256;
+
+}  // namespace
 
 Envelope KeptMessages::keep(const wire::Arrival& arrival, ByteView payload, SharedBytes* unfilled) {
   Envelope envelope = envelope_of(arrival);
@@ -18,8 +26,8 @@ Envelope KeptMessages::keep(const wire::Arrival& arrival, ByteView payload, Shar
   }
   if (envelope.at_sender) {
     credits_.give_back(0, payload.size());
+    count_in(envelope);
     if (envelope.collectable && !envelope.collecting) collect_if_room(envelope, arrival.context);
-    if (envelope.collecting) due_bytes_ += wire::charge_for(envelope.length);
   } else {
     envelope.payload = unfilled != nullptr ? payloads_.make_room(payload.size(), *unfilled)
                                            : payloads_.store(payload);
@@ -29,9 +37,9 @@ Envelope KeptMessages::keep(const wire::Arrival& arrival, ByteView payload, Shar
 }
 
 void KeptMessages::end_collection(Envelope& envelope, ByteView payload) {
-  if (envelope.collecting) due_bytes_ -= wire::charge_for(envelope.length);
+  count_out(envelope);
   envelope.collecting = false;
-  if (payload.empty()) return;
+  if (payload.empty()) return count_in(envelope);
   envelope.payload = payloads_.store(payload);
   envelope.at_sender = false;
   publish_bytes();
@@ -39,13 +47,15 @@ void KeptMessages::end_collection(Envelope& envelope, ByteView payload) {
 
 void KeptMessages::orphan(Envelope& envelope) {
   if (envelope.orphaned) return;
-  end_collection(envelope, {});
+  count_out(envelope);
+  envelope.collecting = false;
   envelope.orphan(peers_[envelope.source].incarnation);
 }
 
 void KeptMessages::release(const Envelope& envelope) {
-  if (envelope.collecting) due_bytes_ -= wire::charge_for(envelope.length);
-  if (!envelope.at_sender) {
+  if (envelope.at_sender) {
+    count_out(envelope);
+  } else {
     payloads_.remove(envelope.payload);
     publish_bytes();
   }
@@ -72,12 +82,34 @@ void KeptMessages::publish_bytes() {
   status_.peak_bytes.store(payloads_.peak_bytes(), std::memory_order_relaxed);
 }
 
+void KeptMessages::set_reads_ahead(bool reads_ahead) {
+  reads_ahead_ = reads_ahead;
+  status_.reads_ahead.store(reads_ahead ? 1 : 0, std::memory_order_relaxed);
+}
+
 /// The agent also charges the payloads that are on their way to receives. So it may have left this
 /// one with its sender though the budget has room, and that send would need a receive to end.
 void KeptMessages::collect_if_room(Envelope& envelope, Context context) {
-  const std::uint64_t charge = wire::charge_for(envelope.length);
-  if (payloads_.used_bytes() + due_bytes_ + charge > budget_bytes_) return;
+  if (has_room_for(envelope.length + (are_many_left_behind() ? read_ahead_bytes() : 0)))
+    collect(envelope, context);
+}
+
+void KeptMessages::count_in(const Envelope& envelope) {
+  if (envelope.collecting) due_bytes_ += wire::charge_for(envelope.length);
+  if (is_left_behind(envelope) && ++left_behind_ == many_left_behind) set_reads_ahead(true);
+}
+
+void KeptMessages::count_out(const Envelope& envelope) {
+  if (envelope.collecting) due_bytes_ -= wire::charge_for(envelope.length);
+  if (!is_left_behind(envelope)) return;
+  ORRERY_INVARIANT(left_behind_ > 0);
+  if (left_behind_-- == many_left_behind) set_reads_ahead(false);
+}
+
+void KeptMessages::collect(Envelope& envelope, Context context) {
+  count_out(envelope);
   envelope.collecting = true;
+  count_in(envelope);
   output_.submit(wire::CollectCommand{
       .context = context, .ticket = envelope.ticket(), .length = envelope.length});
 }

@@ -44,6 +44,22 @@ class KeptMessages {
   /// Unties the message from its sender, which has left and is about to get a successor.
   void orphan(Envelope& envelope);
 
+  /// Whether it is a short message whose payload could be collected, and is not.
+  static bool is_left_behind(const Envelope& envelope) {
+    return envelope.at_sender && envelope.collectable && !envelope.collecting &&
+           !envelope.orphaned && envelope.length <= wire::inline_limit;
+  }
+  /// Whether so many are that a ReadAhead is worth its part of the budget.
+  [[nodiscard]] bool are_many_left_behind() const { return reads_ahead_; }
+  [[nodiscard]] std::uint64_t read_ahead_bytes() const {
+    return wire::read_ahead_share(budget_bytes_);
+  }
+  [[nodiscard]] bool has_room_for(std::uint64_t length) const {
+    return payloads_.used_bytes() + due_bytes_ + wire::charge_for(length) <= budget_bytes_;
+  }
+  /// Asks for the payload of a collectable message.
+  void collect(Envelope& envelope, Context context);
+
   void release(const Envelope& envelope);
   /// Releases a message that will never be received, and tells a sender that still waits.
   void drop(const Envelope& envelope, Cause cause, std::uint64_t value = 0);
@@ -61,7 +77,11 @@ class KeptMessages {
 
  private:
   void publish_bytes();
+  void set_reads_ahead(bool reads_ahead);
   void collect_if_room(Envelope& envelope, Context context);
+  // An envelope is counted out before each change, and in again after it.
+  void count_in(const Envelope& envelope);
+  void count_out(const Envelope& envelope);
 
   MatcherOutput& output_;
   wire::MatcherStatus& status_;
@@ -71,6 +91,8 @@ class KeptMessages {
   PayloadStore payloads_;
   std::uint64_t budget_bytes_;
   std::uint64_t due_bytes_ = 0;  ///< Of the payloads that are being collected.
+  std::size_t left_behind_ = 0;
+  bool reads_ahead_ = false;  ///< As in the status.
 };
 
 }  // namespace orrery::core

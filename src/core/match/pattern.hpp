@@ -48,6 +48,12 @@ inline Pattern Shape::pattern_for(wire::PeerId source, Tag tag) const {
   return {any_source ? wire::any_peer : source, tag, ignore};
 }
 
+/// Names a message that lacks its payload.
+using MessageKey = std::pair<std::uint32_t, std::uint64_t>;
+inline MessageKey key_of(const wire::Ticket& ticket) {
+  return {ticket.source.packed(), ticket.sequence.value};
+}
+
 /// A message that has arrived, whether or not its payload has.
 struct Envelope {
   static constexpr int length_bits = 57;

@@ -25,7 +25,9 @@ void Stalls::match_again(const PendingCopy& copy) {
     copy.queues->stall->is_copying = false;
     const PoolIndex message = copy.queue->marked();
     copy.queue->mark(no_index);
-    arrivals_.hand_over({.buffer = {copy.report.address, copy.room}, .request = request},
+    arrivals_.hand_over({.pattern = {copy.envelope.source, copy.envelope.tag},
+                         .buffer = {copy.report.address, copy.room},
+                         .request = request},
                         *copy.queues, *copy.queue, message);
     catch_up(*copy.queues);
   }

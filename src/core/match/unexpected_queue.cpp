@@ -30,8 +30,23 @@ PoolIndex UnexpectedQueue::push(const Envelope& envelope, Stamp arrived) {
 
 PoolIndex UnexpectedQueue::find_waiting(wire::PeerId source, wire::SequenceNumber sequence) {
   if (empty()) return no_index;
+  if (bookmarks_) {
+    const auto found = bookmarks_->find(key_of({.source = source, .sequence = sequence}));
+    if (found != bookmarks_->end()) return found->second;
+  }
   if (!sequences_) sequences_ = reserve::make_unique<SequenceIndex>(envelopes_);
   return sequences_->find(envelopes_, source, sequence);
+}
+
+void UnexpectedQueue::bookmark(PoolIndex index) {
+  if (!bookmarks_) bookmarks_ = reserve::make_unique<reserve::HashMap<MessageKey, PoolIndex>>();
+  (*bookmarks_)[key_of(envelopes_[index].ticket())] = index;
+}
+
+void UnexpectedQueue::forget_sequence(PoolIndex index) {
+  if (sequences_) sequences_->remove(envelopes_, index);
+  if (bookmarks_ && envelopes_[index].collecting)
+    bookmarks_->erase(key_of(envelopes_[index].ticket()));
 }
 
 bool UnexpectedQueue::has_unmarked(const Pattern& pattern) {
@@ -94,7 +109,7 @@ Envelope UnexpectedQueue::take(PoolIndex index) {
   for (View& view : views())
     view.lists.remove(index, view.shape.hash(envelope.source, envelope.tag));
   if (is_drafting()) remove_from_draft(index);
-  if (sequences_) sequences_->remove(envelopes_, index);
+  forget_sequence(index);
   if (has_gaps()) move_gaps_from(index);
   arrivals_.remove(index);
   if (index == marked_) marked_ = no_index;
@@ -166,6 +181,7 @@ void UnexpectedQueue::start_over() {
   vacant_ = no_index;
   views_used_ = 0;
   sequences_.reset();
+  bookmarks_.reset();
   walk_.reset();
   walked_ = 0;
   if (envelopes_.size() <= envelopes_kept) return;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <tuple>
 
+#include "core/match/hash_tables.hpp"
 #include "core/match/keyed_lists.hpp"
 #include "core/match/pattern.hpp"
 #include "core/match/sequence_index.hpp"
@@ -45,6 +46,9 @@ class UnexpectedQueue {
   std::optional<PoolIndex> step_towards(const Pattern& pattern);
   /// The envelope with that sequence number if it lacks its payload, or else `no_index`.
   PoolIndex find_waiting(wire::PeerId source, wire::SequenceNumber sequence);
+  /// For an envelope that is being collected. Until it is changed or taken, `find_waiting` needs no
+  /// index of all the others for it.
+  void bookmark(PoolIndex index);
   Envelope take(PoolIndex index);
 
   /// One envelope may be marked. The mark is `no_index` once that has been taken.
@@ -53,6 +57,7 @@ class UnexpectedQueue {
   /// Whether the pattern accepts any other.
   bool has_unmarked(const Pattern& pattern);
   [[nodiscard]] PoolIndex oldest() const { return arrivals_.oldest(); }
+  [[nodiscard]] PoolIndex after(PoolIndex index) const { return arrivals_.after(index); }
 
   // A gap keeps the place of a message that a receive has, and may have to give back.
   /// At the place of that envelope, which is about to be taken, or else behind all.
@@ -92,7 +97,7 @@ class UnexpectedQueue {
   /// The visitor may change anything but the source and the tag.
   template <typename Visit>
   void change(PoolIndex index, Visit visit) {
-    if (sequences_) sequences_->remove(envelopes_, index);
+    forget_sequence(index);
     visit(envelopes_[index]);
     if (sequences_) sequences_->add(envelopes_, index);
   }
@@ -138,6 +143,7 @@ class UnexpectedQueue {
   void prefetch_entry(PoolIndex index) const;
   PoolIndex allocate();
   void start_over();
+  void forget_sequence(PoolIndex index);
   /// The place of the shape's own view, or else of the one that may serve it too.
   [[nodiscard]] std::optional<std::size_t> view_of(const Shape& shape) const;
   reserve::Vector<PoolIndex> all_from(wire::PeerId source);
@@ -178,6 +184,7 @@ class UnexpectedQueue {
   Shape last_shape_;
   reserve::List<Gap> gaps_;                   ///< Those after the same envelope are in their order.
   reserve::Unique<SequenceIndex> sequences_;  ///< From its first use until the queue is empty.
+  reserve::Unique<reserve::HashMap<MessageKey, PoolIndex>> bookmarks_;  ///< Likewise.
 };
 
 }  // namespace orrery::core

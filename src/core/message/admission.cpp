@@ -61,6 +61,7 @@ void Admission::refresh(Endpoint& endpoint) {
                  status->envelopes_freed.load(std::memory_order_relaxed),
                  status->bytes_freed.load(std::memory_order_relaxed)};
   credit.lacks_memory = status->lacks_memory.load(std::memory_order_relaxed) != 0;
+  credit.reads_ahead = status->reads_ahead.load(std::memory_order_relaxed) != 0;
   credit.unread = in_use(credit.envelopes_charged, credit.seen.envelopes_read, unread_limit);
   credit.bytes =
       in_use(credit.bytes_charged, credit.seen.bytes_freed, environment_.settings.unexpected_bytes);

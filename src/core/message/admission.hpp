@@ -26,6 +26,17 @@ class Admission {
   bool fits(Endpoint& endpoint, std::uint64_t payload_length) {
     return is_in_budget(endpoint, payload_length) || finds_bytes(endpoint, payload_length);
   }
+  /// The same for a payload that has just come, which must leave older ones their room.
+  bool fits_as_new(Endpoint& endpoint, std::uint64_t payload_length) {
+    return fits(endpoint, payload_length) &&
+           (!endpoint.credit.reads_ahead ||
+            fits(endpoint,
+                 payload_length + endpoint.collecting_bytes + read_ahead_bytes(endpoint)));
+  }
+  [[nodiscard]] std::uint64_t read_ahead_bytes(const Endpoint& endpoint) const {
+    const std::uint64_t budget = environment_.settings.unexpected_bytes;
+    return endpoint.credit.reads_ahead ? wire::read_ahead_share(budget) : 0;
+  }
 
   bool is_at_cap(Endpoint& endpoint) {
     refresh_all();

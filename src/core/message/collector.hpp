@@ -28,9 +28,10 @@ class Collector {
         endpoints_(endpoints),
         admission_(admission) {}
 
-  /// Whether the budget would hold such a payload beside those that are being collected.
+  /// Whether the budget would hold a new message's payload beside those that are being collected.
   bool has_room_for(Endpoint& endpoint, std::uint64_t length) {
-    return admission_.fits(endpoint, endpoint.collecting_bytes + length);
+    return admission_.fits(
+        endpoint, endpoint.collecting_bytes + length + admission_.read_ahead_bytes(endpoint));
   }
   /// False if that payload is being collected already.
   bool add(Endpoint& endpoint, const Machine& machine, Context context, const wire::Ticket& ticket,

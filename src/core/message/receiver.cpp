@@ -79,7 +79,7 @@ bool Receiver::admit_at_once(Machine& machine, const wire::EnvelopeFrame& frame,
   Endpoint& endpoint = **target;
   if (endpoint.quarantine({machine.id, frame.source}) != nullptr ||
       Backpressure::refuses(endpoint, machine.id) || !parts_.admission.has_room(endpoint) ||
-      !parts_.admission.fits(endpoint, payload.size())) {
+      !parts_.admission.fits_as_new(endpoint, payload.size())) {
     return false;
   }
   admit(endpoint, machine, frame, payload);
@@ -137,7 +137,7 @@ void Receiver::admit(Endpoint& endpoint, Machine& machine, const wire::EnvelopeF
       may_be_of_broken_group(endpoint, frame.context, {machine.id, frame.source});
   bool collectable = frame.collectable != 0;
   if (frame.proposal == Protocol::eager) {
-    const bool fits = payload.empty() || parts_.admission.fits(endpoint, payload.size());
+    const bool fits = payload.empty() || parts_.admission.fits_as_new(endpoint, payload.size());
     if (!fits || needs_receive) {
       const wire::Nack nack =
           needs_receive ? wire::Nack::deferred : parts_.admission.decline(endpoint, machine);
