@@ -1,4 +1,4 @@
-// Puts a jump at a function's entry, and moves the instructions that were there.
+// Puts a jump behind a function's first instruction, and moves the instructions that were there.
 #pragma once
 
 namespace orrery::mpi {

@@ -15,6 +15,8 @@ inline constexpr bool is_x86_64 = true;
 inline constexpr bool is_x86_64 = false;
 #endif
 
+inline constexpr std::uint8_t breakpoint = 0xcc;
+
 using Code = std::vector<std::uint8_t>;
 
 struct CodeSegment {
@@ -27,6 +29,16 @@ struct CodeSegment {
   std::span<std::uint8_t> bytes;
   const char* file = "";
   std::size_t file_offset = 0;
+};
+
+/// A function's first instruction, which is best left in its place. For a uprobe there, the kernel
+/// runs the one that the library's file has, and goes on behind it.
+struct Opening {
+  /// It is empty unless the instruction is one whose effect can be taken back.
+  static Opening of(const std::uint8_t* function);
+
+  Code instruction;  ///< Without any breakpoint.
+  Code undoing;
 };
 
 class CodeChange {

@@ -18,7 +18,6 @@
 namespace orrery::mpi::pml {
 namespace {
 
-constexpr std::uint8_t breakpoint = 0xcc;
 constexpr std::uint8_t nop = 0x90;
 constexpr std::size_t jump_length = 13;  ///< Of what Open MPI's patcher writes.
 
@@ -58,12 +57,15 @@ Code harmless_code_from(std::uint8_t first) {
 
 /// A debugger puts back the byte that it has replaced by a breakpoint, which would break a jump. So
 /// the jump goes behind a preamble that is right with either byte, and in which the breakpoints
-/// still stop the program. That is empty where there are none.
+/// still stop the program. It begins with the function's opening.
 std::optional<Code> preamble_for(const std::uint8_t* function) {
-  Code preamble;
-  if (!is_x86_64 || std::count(function, function + jump_length, breakpoint) == 0) return preamble;
-  const Code original = CodeSegment::around(function).in_file(function, 8 * jump_length);
-  for (std::size_t at = 0; at < std::min(original.size(), preamble.size() + jump_length); ++at) {
+  const Opening opening = Opening::of(function);
+  Code preamble(function, function + opening.instruction.size());
+  const auto end = [&] { return preamble.size() + opening.undoing.size() + jump_length; };
+  const bool has_breakpoints = is_x86_64 && std::count(function, function + end(), breakpoint) != 0;
+  const Code original =
+      has_breakpoints ? CodeSegment::around(function).in_file(function, 8 * jump_length) : Code();
+  for (std::size_t at = preamble.size(); at < std::min(original.size(), end()); ++at) {
     if (function[at] != breakpoint || original[at] == breakpoint) continue;
     const Code harmless = harmless_code_from(original[at]);
     if (harmless.empty() || at < preamble.size()) return std::nullopt;
@@ -71,6 +73,7 @@ std::optional<Code> preamble_for(const std::uint8_t* function) {
     preamble.insert(preamble.end(), harmless.begin(), harmless.end());
     preamble[at] = breakpoint;
   }
+  preamble.insert(preamble.end(), opening.undoing.begin(), opening.undoing.end());
   return preamble;
 }
 
