@@ -85,4 +85,4 @@ A program that links MPI or Orrery itself is not watched, nor is a job of one ra
 
 With the watcher, the last job was timed again, 11 times each in turn on an overloaded host. It took 612 (447 to 872) with no search, 754 (557 to 978) with the search in the launcher, and 706 (545 to 1119) now.
 
-**What is left** after [two further signs](bugs/mpi/mpi-rank-runs-alone-behind-a-daemon-or-as-another-user.md) has [an open case](bugs/mpi/mpi-rank-runs-alone-behind-a-daemon-that-relays.md). Intel MPI was not tried.
+**What is left** after [two further signs](bugs/mpi/mpi-rank-runs-alone-behind-a-daemon-or-as-another-user.md) has [an open case](bugs/mpi/mpi-rank-runs-alone-behind-a-socket.md). Intel MPI was not tried.

@@ -109,6 +109,7 @@ void Hub::hear(Member& member, Message message) {
   if (message.kind == absent_from_mpi && !std::exchange(mpi_lacks_a_rank_, true))
     broadcast(message);
   if (message.kind == fence_broken) break_fences();
+  if (message.kind == suspected_singleton) compare_suspect(message.as_failure());
   if (message.kind == rejoined) dismiss(message.body);
   if (message.kind == fence) add_to_fence(member, std::move(message));
 }
@@ -167,6 +168,13 @@ void Hub::dismiss(ByteView body) {
     return;
   member.link->end();
   if (plan_.options.verbose) report(fmt::format("machine {} has rejoined", machine->value));
+}
+
+/// A serial MPI tool may feed one rank, or several. Copies for two are taken for the ranks'
+/// program.
+void Hub::compare_suspect(const Failure& suspect) {
+  const int first = suspects_.try_emplace(suspect.reason, suspect.status).first->second;
+  if (first != suspect.status) stop({.reason = suspect.reason});
 }
 
 void Hub::note(const Failure& failure) {

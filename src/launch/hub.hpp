@@ -7,6 +7,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "launch/acceptor.hpp"
 #include "launch/link.hpp"
@@ -65,6 +66,7 @@ class Hub {
   void dismiss(ByteView body);
   void hear_of_team(Member& member, const wire::TeamNews& news);
   void check_last_work(Member& member);
+  void compare_suspect(const Failure& suspect);
 
   [[nodiscard]] Outcome<Join> check_join(const Member& member, ByteView body) const;
   void seat(Member& member, ByteView body);
@@ -97,6 +99,7 @@ class Hub {
   std::int32_t fence_protocol_ = 0;  ///< Of those parts.
   bool fences_broken_ = false;
   bool mpi_lacks_a_rank_ = false;
+  std::map<std::string, int> suspects_;  ///< The first process for each explanation.
   wire::TeamFate team_fate_{};
   std::optional<Failure> first_failure_;
   std::optional<Failure> cause_of_stop_;  ///< The first of the failures that stop the job.

@@ -30,6 +30,8 @@ struct Message {
     team_news,        ///< To the hub, a machine's TeamNews. From it, the greatest fate among them.
     absent_from_mpi,  ///< A rank has ended before MPI_Init. From the hub: the first such.
     lost_at_last_work,  ///< From the hub: its link to this MachineId has ended in that state.
+    /// To the hub: what may be an MPI singleton, with its process's id as the status.
+    suspected_singleton,
   };
 
   Kind kind{};

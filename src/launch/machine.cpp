@@ -121,8 +121,11 @@ void Machine::start_ranks() {
       return fail({.reason = listens.error()});
   }
   if (SingletonWatch::is_needed(plan_)) {
+    const auto suspected = [this](const std::string& reason, pid_t process) {
+      tell_hub(Message::of(Message::Kind::suspected_singleton, {process, reason}));
+    };
     singletons_.emplace(loop_, plan_, place_.id, mpi_ ? mpi_->job_name() : no_server_namespace,
-                        std::move(watcher_), std::bind_front(&Machine::fail, this));
+                        std::move(watcher_), std::bind_front(&Machine::fail, this), suspected);
   }
   for (RankProcess& rank : ranks_) start_rank(rank);
 }

@@ -6,6 +6,8 @@
 
 **Cause.** A named pipe counts only if two ranks of a machine each read from their own copy of the program. A single one looks like a serial tool that feeds a job without MPI.
 
-**Fix.** None yet. Counting every named pipe [failed a sound job](mpi-program-that-feeds-a-fifo-fails-a-job-without-mpi.md).
+**Fix.** A machine tells the hub of its only such process, and the hub stops the job if it hears of two copies of one program. Counting every named pipe [had failed a sound job](mpi-program-that-feeds-a-fifo-fails-a-job-without-mpi.md).
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** A job without MPI fails if the same serial MPI tool fills a named pipe on each of two machines, as it already did for two ranks of one. Copies are told apart by their processes' ids, so two on different hosts that have the same id count as one.
+
+**Test.** The case of this name held in 30 of 30 runs on a busy host.

@@ -13,7 +13,7 @@
 - A process outside the job counts if its output is a pipe that a rank holds, other than the launcher's own three. It is never killed. The job fails only if that rank ends without `MPI_Init`, so a serial tool may still feed an MPI job. A named pipe [takes more](mpi-program-that-feeds-a-fifo-fails-a-job-without-mpi.md).
 - Another user's process counts if it has loaded the topology and has UCX's thread `async`. The names of threads are public. `strace` showed both signs in `MPI_Init` of MPICH 4 and 5, neither before it, and only the first for hwloc alone.
 
-Watching MPI's libraries with inotify was argued against, since any other job on the host would set that off. [A daemon that relays the output](mpi-rank-runs-alone-behind-a-daemon-that-relays.md) is still missed.
+Watching MPI's libraries with inotify was argued against, since any other job on the host would set that off. [A daemon that relays the output through a socket](mpi-rank-runs-alone-behind-a-socket.md) is still missed.
 
 **Cost.** While a script's ranks have not called `MPI_Init`, the watcher uses up to a quarter of a core for a second after anybody on the host has read the topology. A job without MPI fails if two ranks each read a named pipe from their own copy of a serial MPI program. So does another user's program that uses both hwloc and UCX.
 

@@ -1,13 +1,13 @@
-# An MPI rank can run alone behind a daemon that relays its output
+# An MPI rank ran alone behind a daemon that relays its output through pipes
 
-**Open, with no fix left to try.** It is what the [search for singletons](../../finding-singletons.md) still can't see, now that it [follows pipes and threads](mpi-rank-runs-alone-behind-a-daemon-or-as-another-user.md). It was found by that search's author, a model.
+**How it showed.** A daemon started an MPI program for each rank, and another process passed its output on to the rank's named pipe. Each ran as a world of one, and the job ended with 0.
 
-| The search misses | Because | What was tried |
-|---|---|---|
-| A process that a daemon starts and whose output that relays, as behind `docker run` or `ssh` | It shares nothing with the job, and may be on another host. All that the launcher can see is then the same as for a remote program without MPI, which must succeed. | A wider search killed an unrelated program, and stopped a sound job. |
-| An MPI without UCX, other than Open MPI 4, that an interpreter loads as another user, or whose file can't be read | The kernel hides its libraries and its memory. | Blaming any use of hwloc stopped a sound program. seccomp and `ptrace` keep the wrapper from changing the user. Preloaded and audit libraries and `perf_event_open` end at it. |
-| A process that lives and ends while both the launcher and `singleton-watch` are stopped, and the rank is not | Nobody looks. Ctrl-Z and a frozen machine stop the rank too, and are safe. | All evidence that outlasts the process also blamed sound jobs, and each way to hold the process broke some. |
+**Found by.** The author of the [search for singletons](../../finding-singletons.md), a model.
 
-A program that itself links MPI or Orrery is not searched, as it has no wrapper. If it clears its own environment before `MPI_Init`, it has asked to be a singleton.
+**Cause.** The search looked only at the process that writes to the rank's pipe.
 
-**Test.** The case of this name shows the first.
+**Fix.** It goes up the pipeline, from each such process to those that write to its input. One that is found so counts only if two ranks each have a copy, as behind a named pipe. [A relay through a socket](mpi-rank-runs-alone-behind-a-socket.md), as with `docker run` or `ssh`, is still missed.
+
+**Cost.** A job without MPI fails if two ranks are each fed by a pipeline from their own copy of a serial MPI tool.
+
+**Test.** The case of this name held in 30 of 30 runs on a busy host.

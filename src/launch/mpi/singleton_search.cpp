@@ -57,7 +57,11 @@ void SingletonSearch::conclude() {
   for (const auto& [child, singleton] : singletons) {
     const auto& [outsider, reason] = singleton;
     const pid_t first = first_copies.try_emplace(reason, outsider.process).first->second;
-    if (!outsider.has_named_pipe || first != outsider.process) host_.found(reason);
+    if (!outsider.is_doubtful || first != outsider.process) {
+      host_.found(reason);
+    } else {
+      host_.suspected(reason, outsider.process);
+    }
   }
 }
 

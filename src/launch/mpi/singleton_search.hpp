@@ -22,6 +22,8 @@ class SingletonSearch {
     std::function<bool(pid_t)> is_exempt;
     /// Gets the explanation of each singleton, before that is killed.
     std::function<void(const std::string&)> found;
+    /// Gets one that counts only if another machine has a copy of its own, with its process.
+    std::function<void(const std::string&, pid_t)> suspected;
   };
 
   SingletonSearch(EventLoop& loop, Host host);

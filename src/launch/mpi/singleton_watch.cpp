@@ -15,8 +15,13 @@ namespace {
 /// For a search that is under way when the watch ends.
 constexpr int last_search_milliseconds = 1000;
 
+using Text = std::array<char, PIPE_BUF - sizeof(pid_t)>;
+
 /// A pipe passes on a record of this size in one piece.
-using Text = std::array<char, PIPE_BUF>;
+struct Finding {
+  Text reason;
+  pid_t suspect = 0;  ///< It is 0 for a singleton that is certain.
+};
 
 Text text_of(std::string_view string) {
   Text text{};
@@ -58,10 +63,13 @@ int watch(pid_t launcher, bool with_inotify, const Descriptor& orders, Descripto
     take_orders();
     return is_in(exempt, child);
   };
-  const auto found = [&](const std::string& reason) { put(findings, text_of(reason)); };
+  const auto found = [&](const std::string& reason) { put(findings, Finding{text_of(reason)}); };
+  const auto suspected = [&](const std::string& reason, pid_t process) {
+    put(findings, Finding{text_of(reason), process});
+  };
   EventLoop loop;
   loop.watch(orders, take_orders);
-  SingletonSearch search(loop, {launcher, job.data(), with_inotify, is_exempt, found});
+  SingletonSearch search(loop, {launcher, job.data(), with_inotify, is_exempt, found, suspected});
   loop.run_until([&] { return dismissed; });
   search.conclude();
   // The launcher waits for this, and closing an instance of inotify takes milliseconds.
@@ -98,15 +106,19 @@ bool SingletonWatch::is_needed(const JobPlan& plan) {
 
 SingletonWatch::SingletonWatch(EventLoop& loop, const JobPlan& plan, wire::MachineId machine,
                                std::string job, SingletonWatcher watcher,
-                               std::function<void(const Failure&)> abort)
+                               std::function<void(const Failure&)> abort,
+                               std::function<void(const std::string&, pid_t)> suspected)
     : loop_(loop),
       watcher_(std::move(watcher)),
-      host_{::getpid(), std::move(job), may_use_inotify(plan, machine),
+      host_{::getpid(),
+            std::move(job),
+            may_use_inotify(plan, machine),
             [this](pid_t child) { return is_in(exempt_, child); },
             [machine, abort = std::move(abort), first = true](const std::string& reason) mutable {
               if (std::exchange(first, false))
                 abort({.reason = fmt::format("on machine {}, {}", machine.value, reason)});
-            }} {
+            },
+            std::move(suspected)} {
   if (watcher_.process == 0) {
     own_search_.emplace(loop_, host_);
     return;
@@ -121,8 +133,9 @@ void SingletonWatch::exempt(pid_t group) {
 
 void SingletonWatch::take_findings() {
   while (is_readable(watcher_.findings, 0)) {
-    if (Text reason{}; ::read(watcher_.findings.get(), &reason, sizeof(reason)) > 0) {
-      host_.found(reason.data());
+    if (Finding next{}; ::read(watcher_.findings.get(), &next, sizeof(next)) > 0) {
+      next.suspect == 0 ? host_.found(next.reason.data())
+                        : host_.suspected(next.reason.data(), next.suspect);
       continue;
     }
     loop_.forget(watcher_.findings);
@@ -145,7 +158,7 @@ void SingletonWatch::finish() {
 }
 
 void SingletonWatch::await_last_findings() {
-  if (is_readable(watcher_.findings, last_search_milliseconds)) take_findings();
+  while (is_readable(watcher_.findings, last_search_milliseconds)) take_findings();
 }
 
 }  // namespace orrery::launch

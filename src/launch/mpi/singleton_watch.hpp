@@ -28,9 +28,11 @@ class SingletonWatch {
   /// Whether the job's program may be a wrapper, and a job of one rank would be wrong.
   static bool is_needed(const JobPlan& plan);
 
-  /// `job` is the PMIx namespace that this launcher gives its ranks. `abort` stops the whole job.
+  /// `job` is the PMIx namespace that this launcher gives its ranks. `abort` stops the whole job,
+  /// and `suspected` is as for the search.
   SingletonWatch(EventLoop& loop, const JobPlan& plan, wire::MachineId machine, std::string job,
-                 SingletonWatcher watcher, std::function<void(const Failure&)> abort);
+                 SingletonWatcher watcher, std::function<void(const Failure&)> abort,
+                 std::function<void(const std::string&, pid_t)> suspected);
   SingletonWatch(const SingletonWatch&) = delete;
 
   /// Leaves the rank that leads this process group out of the search.
