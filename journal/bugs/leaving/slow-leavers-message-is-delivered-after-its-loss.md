@@ -8,7 +8,7 @@
 
 **Fix.** Each endpoint gets one of the two verdicts. The news of a last send no longer gives `peer_left` by itself: the matcher first tells its agent that a receive waits in vain.
 The agent then notes that this endpoint knows the peer as a leaver, and answers. If that peer is lost later, its messages become orphans, and there is no event until a successor comes. For every other endpoint it is an ordinary loss.
-The agent decides both, so an error and a loss can't cross.
+The agent decides both, so an error and a loss can't cross. If the leaver's agent is replaced, the new one tells of the same process's death under another incarnation. That is no loss either, which the first version missed.
 
 | Other options | Why not |
 |---|---|

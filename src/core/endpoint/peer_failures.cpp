@@ -143,6 +143,13 @@ void PeerFailures::update(Machine& machine, wire::Slot slot, Member now) {
                         (member.lost == Cause::peer_stopped || member.lost == Cause::peer_died);
   const bool lost_anew = member.lost == Cause::none || succeeded || forsaken;
   if (lost_anew && (away || succeeded || now.life != member.life)) lose(peer, cause);
+  // A new agent knows nothing of an unfinished leave, and tells of that process's end as a death.
+  if (now.state == MemberState::dead &&
+      !wire::is_start_under(machine.agent_id, member.incarnation)) {
+    endpoints_.for_each([&](Endpoint& endpoint) {
+      if (endpoint.knows_as_leaver(peer, member)) endpoint.known_leavers[peer] = now.incarnation;
+    });
+  }
   const bool follows_death = succeeded || member.follows_death;
   member = now;
   member.vouched = true;

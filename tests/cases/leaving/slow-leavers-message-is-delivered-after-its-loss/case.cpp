@@ -1,6 +1,6 @@
 // case FOLDER WAY: rank 0 sends rank 1 a number, gives both peers a buffer-only block, and leaves.
-// Rank 1 kills it meanwhile, and then asks for the number. With `told`, it has had `peer_left`
-// before.
+// Rank 1 meanwhile kills it, or its `agent`, and then asks for the number. It has had `peer_left`
+// before, unless it is `untold`.
 #include <signal.h>
 #include <unistd.h>
 
@@ -22,8 +22,8 @@ int main(int, char** arguments) {
   };
   Job job = Job::join().value();
   const Group world = job.world();
-  pid_t leaver = getpid();
-  world.broadcast(Rank{0}, std::span{&leaver, 1}).value();
+  pid_t victim = way == "agent" ? pid_t(job.statistics().value().agent_process) : getpid();
+  world.broadcast(Rank{0}, std::span{&victim, 1}).value();
   world.barrier().value();
 
   int number = 42;
@@ -36,11 +36,11 @@ int main(int, char** arguments) {
   } else if (world.rank() == Rank{1}) {
     await("/leaving");
     bool has_left = false;
-    if (way == "told") {
+    if (way != "untold") {
       const auto news = world.receive(Rank{0}, Tag{2}, {}).wait(2s);
       has_left = !news && news.error().cause == Cause::peer_left;
     }
-    kill(leaver, SIGKILL);
+    kill(victim, SIGKILL);
     const auto event = job.next_event(has_left ? 2s : 10s);
     const bool is_lost = event && event->change == PeerChange::lost;
     const bool is_there =

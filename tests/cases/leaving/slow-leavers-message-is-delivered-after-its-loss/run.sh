@@ -6,7 +6,7 @@
 #   With CONTROL=1 the rank is killed before it leaves.
 . "$(dirname "$0")/../../lib.sh"
 native case.cpp
-for way in told untold; do
+for way in told untold agent; do
   mkdir "$work/$way"
   timeout -k 3 40 "$orrery" run --pmix off --machines 3 --on-failure continue -- "$work/case" "$work/$way" $way > "$work/log" 2>&1 < /dev/null
   verdict=$(grep -m1 -E '^(held|broken)' "$work/log") || cannot "$(cat "$work/log")"
