@@ -432,15 +432,14 @@ bool Agent::may_exit() {
 
 void Agent::watch_ranks_without_owner() {
   const bool impatient = now_ - started_at_ > attach_patience;
-  const auto& seats = engine_.endpoints().seats();
-  for (wire::Slot slot; slot.value < seats.size(); ++slot.value) {
-    const core::Endpoint* endpoint = seats[slot.value].endpoint.get();
-    const bool awaited = endpoint != nullptr && !endpoint->session;
-    if (awaited && (impatient || awaited_.is_gone(slot))) engine_.rank_exited({slot});
-  }
-  const bool expects_ranks = std::ranges::any_of(
-      seats, [](const core::SlotState& seat) { return seat.endpoint != nullptr; });
-  const bool was_needed = sessions_.ever_attached() || !seats.empty() || awaited_.is_gone({0});
+  core::Endpoints& endpoints = engine_.endpoints();
+  endpoints.for_each([&](const core::Endpoint& endpoint) {
+    const wire::Slot slot = endpoint.id.slot;
+    if (!endpoint.session && (impatient || awaited_.is_gone(slot))) engine_.rank_exited({slot});
+  });
+  const bool expects_ranks = endpoints.count() > 0;
+  const bool was_needed =
+      sessions_.ever_attached() || endpoints.seats().size() > 0 || awaited_.is_gone({0});
   if (sessions_.empty() && !expects_ranks && (was_needed || impatient)) finish();
 }
 
@@ -451,10 +450,13 @@ void Agent::hear_owner(std::uint32_t events) {
 
 /// The launcher knows nothing of further endpoints, and may have told the last agent of a rank.
 void Agent::miss_ended_survivors() {
-  for (const core::SlotState& seat : engine_.endpoints().seats()) {
-    if (seat.awaited && ::kill(seat.endpoint->owner.process, 0) != 0 && errno == ESRCH)
-      engine_.rank_exited({seat.member.slot});
-  }
+  core::Endpoints& endpoints = engine_.endpoints();
+  endpoints.for_each([&](const core::Endpoint& endpoint) {
+    if (endpoints.seat_of(endpoint).awaited && ::kill(endpoint.owner.process, 0) != 0 &&
+        errno == ESRCH) {
+      engine_.rank_exited({endpoint.id.slot});
+    }
+  });
 }
 
 void Agent::finish() {

@@ -107,9 +107,9 @@ void Sessions::on_event(os::Token token) {
     if (auto applicant = applicants_.extract(token.number))
       hear_applicant(std::move(applicant.mapped()));
     if (!spare_) spare_ = os::make_doorbell();
-  } else if (by_id_[token.number]) {
+  } else if (by_id_.contains(token.number)) {
     // A rank sends nothing after attaching, so any event means that the rank is gone.
-    end(*by_id_[token.number]);
+    end(*by_id_.at(token.number));
   }
 }
 
@@ -130,8 +130,8 @@ std::size_t Sessions::take_commands() {
 }
 
 bool Sessions::has_commands() const {
-  return std::ranges::any_of(active_,
-                             [&](core::SessionId id) { return by_id_[id.value]->has_commands(); });
+  return std::ranges::any_of(
+      active_, [&](core::SessionId id) { return by_id_.at(id.value)->has_commands(); });
 }
 
 std::size_t Sessions::take_commands(Session& session) {
@@ -211,14 +211,14 @@ void Sessions::announce(ipc::AgentState state) {
 Instant Sessions::next_visit(Instant now, Instant at_the_latest) const {
   Instant earliest = at_the_latest;
   for (const core::SessionId id : active_) {
-    earliest = std::min(earliest, by_id_[id.value]->reporter.next_visit(now).value_or(earliest));
+    earliest = std::min(earliest, by_id_.at(id.value)->reporter.next_visit(now).value_or(earliest));
   }
   return earliest;
 }
 
 ipc::CoreSet Sessions::waiting_cores() const {
   ipc::CoreSet cores;
-  for (const core::SessionId id : active_) by_id_[id.value]->channel.waiting_cores.add_to(cores);
+  for (const core::SessionId id : active_) by_id_.at(id.value)->channel.waiting_cores.add_to(cores);
   return cores;
 }
 
@@ -265,7 +265,7 @@ std::size_t Sessions::couriers_per_rank() const {
                threads_for_couriers(ranks));
   std::size_t left = allowed;
   for (const core::SessionId id : active_)
-    left -= std::min(left, by_id_[id.value]->couriers.size());
+    left -= std::min(left, by_id_.at(id.value)->couriers.size());
   return std::min({useful, allowed / ranks, left});
 }
 
@@ -290,10 +290,10 @@ std::shared_ptr<Newcomer> Sessions::take_newcomer() {
   return newcomer;
 }
 
-/// Its session is the last of `by_id_`. Any time may have passed since it applied.
+/// Its session has `next_id_`. Any time may have passed since it applied.
 tl::expected<core::Engine::Attached, wire::AttachRefusal> Sessions::attach(
     const Newcomer& newcomer) {
-  const Session& session = *by_id_.back();
+  const Session& session = (*this)[next_id_];
   if (!listener_) return tl::unexpected(wire::AttachRefusal::agent_finished);
   // The launcher may already have reported the exit of this process, and started its successor.
   pollfd exit{session.process.get(), POLLIN};
@@ -302,21 +302,20 @@ tl::expected<core::Engine::Attached, wire::AttachRefusal> Sessions::attach(
   const wire::AttachRequest& request = newcomer.request;
   const bool returns = request.survivor != 0 &&
                        request.former.agent.shares_ledger_with(engine_.directory().self().agent_id);
-  return engine_.attach({static_cast<std::uint32_t>(by_id_.size() - 1)},
-                        returns ? request.former.slot : request.slot, request.survivor != 0,
-                        {session.memory.process(), request.launched_as},
+  return engine_.attach(next_id_, returns ? request.former.slot : request.slot,
+                        request.survivor != 0, {session.memory.process(), request.launched_as},
                         request.stopped_receiving == 0);
 }
 
 void Sessions::admit(Newcomer& newcomer) {
-  const core::SessionId id{static_cast<std::uint32_t>(by_id_.size())};
-  Session* session = by_id_.emplace_back(std::move(newcomer.session)).get();
+  const core::SessionId id = next_id_;
+  Session* session = by_id_.emplace(id.value, std::move(newcomer.session)).first->second.get();
   const auto attached = attach(newcomer);
   if (!attached) {
     refuse(session->socket, attached.error());
-    destroy(std::move(by_id_.back()));
-    return by_id_.pop_back();
+    return destroy(std::move(by_id_.extract(id.value).mapped()));
   }
+  ++next_id_.value;
 
   const pid_t process = session->memory.process();
   session->endpoint = attached->endpoint;
@@ -353,7 +352,7 @@ void Sessions::admit(Newcomer& newcomer) {
 /// space, and none of a small one. One that doesn't fit is reached like any other memory.
 Outcome<Mapping> Sessions::map_if_it_fits(const Descriptor& file) const {
   std::uint64_t wanted = length_of(file).value_or(0);
-  for (const core::SessionId id : active_) wanted += by_id_[id.value]->memory.mapped_bytes();
+  for (const core::SessionId id : active_) wanted += by_id_.at(id.value)->memory.mapped_bytes();
   for (const auto& newcomer : newcomers_) wanted += newcomer->session->memory.mapped_bytes();
   constexpr std::uint64_t kept_for_the_agent = 256 * mebibyte;
   if (wanted + std::max(wanted, kept_for_the_agent) > address_space_limit()) return Mapping{};
@@ -368,7 +367,7 @@ Outcome<Mapping> Sessions::map_if_it_fits(const Descriptor& file) const {
 Outcome<std::shared_ptr<Mapping>> Sessions::map_arena(pid_t process, std::uint64_t inode,
                                                       const Descriptor& file) const {
   for (const core::SessionId id : active_) {
-    const ipc::RankMemory& memory = by_id_[id.value]->memory;
+    const ipc::RankMemory& memory = by_id_.at(id.value)->memory;
     if (memory.process() == process && memory.arena_file() == inode) return memory.arena();
   }
   return map_if_it_fits(file).map(
@@ -450,7 +449,7 @@ void Sessions::remove_ended() {
       any_ended_ = true;
       return false;
     }
-    destroy(std::move(by_id_[id.value]));
+    destroy(std::move(by_id_.extract(id.value).mapped()));
     return true;
   });
 }

@@ -1,6 +1,8 @@
 // The processes attached to this agent.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <map>
 #include <memory>
@@ -73,7 +75,7 @@ class Sessions {
            Descriptor listener, const os::Poller& poller, core::Engine& engine, ipc::Cores& cores,
            Lenders& lenders);
 
-  Session& operator[](core::SessionId id) { return *by_id_[id.value]; }
+  Session& operator[](core::SessionId id) { return *by_id_.find(id.value)->second; }
 
   void on_event(os::Token token);
   [[nodiscard]] bool has_newcomers() const { return !newcomers_.empty(); }
@@ -104,7 +106,7 @@ class Sessions {
 
   void stop_listening();
   [[nodiscard]] bool empty() const { return active_.empty(); }
-  [[nodiscard]] bool ever_attached() const { return !by_id_.empty(); }
+  [[nodiscard]] bool ever_attached() const { return next_id_.value > 0; }
 
  private:
   struct Applicant {
@@ -150,7 +152,8 @@ class Sessions {
   Descriptor spare_ = os::make_doorbell();  ///< Makes way for a caller that has to be refused.
   std::map<std::uint64_t, Applicant> applicants_;
   std::uint64_t last_applicant_ = 0;
-  std::vector<std::unique_ptr<Session>> by_id_;
+  absl::flat_hash_map<std::uint32_t, std::unique_ptr<Session>> by_id_;
+  core::SessionId next_id_;  ///< None is used twice, as late events may name one.
   std::vector<core::SessionId> active_;
   std::deque<std::shared_ptr<Newcomer>> newcomers_;
   std::vector<std::unique_ptr<Session>> lingering_;  ///< Those that have ended with late users.

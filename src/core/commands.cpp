@@ -149,7 +149,7 @@ bool Engine::take_shortcut(Endpoint& sender, const wire::SendCommand& command, B
       !sender_.is_clear(command.peer)) {
     return false;
   }
-  const Member& member = self.members[command.peer.slot.value];
+  const Member& member = self.members[command.peer.slot];
   const wire::EnvelopeFrame frame{.proposal = Protocol::eager,
                                   .source = sender.id.slot,
                                   .target = command.peer.slot,

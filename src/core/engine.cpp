@@ -10,10 +10,10 @@ namespace {
 
 /// Whether an earlier agent may have confirmed messages for the process that is about to join in
 /// this slot. It does so for a seat that nobody has taken yet, and for one whose join it has begun.
-bool was_stood_in_for(const wire::AgentId& agent, std::span<const SlotState> seats, wire::Slot slot,
+bool was_stood_in_for(const wire::AgentId& agent, const Seats& seats, wire::Slot slot,
                       wire::Owner owner) {
   if (agent.replacements == 0 || slot.value >= seats.size()) return false;
-  const SlotState& seat = seats[slot.value];
+  const SlotState& seat = seats[slot];
   if (!seat.endpoint) return false;
   if (!seat.former) return true;
   return seat.awaited && owner.process != 0 && seat.endpoint->owner.process == owner.process;
@@ -201,6 +201,10 @@ void Engine::tick() {
   quarantines_.tick();
   collector_.ask_again();
   sweeper_.tick();
+  peer_failures_.tick();
+  sender_.forget_idle_lines();
+  directory_.fold_members();
+  endpoints_.seats().fold();
   endpoints_.copies().trim();
 }
 
@@ -271,16 +275,14 @@ void Engine::link_interrupted(Machine& machine) {
 bool Engine::is_awaited(const Machine& machine) {
   if (!machine.has_live_members()) return false;
   return sender_.has_operations_with(machine) || direct_broker_.has_open_connection_to(machine) ||
-         std::ranges::any_of(endpoints_.seats(), [&](const SlotState& seat) {
-           return seat.endpoint && seat.endpoint->may_await(machine);
-         });
+         endpoints_.any_seat(
+             [&](const SlotState& seat) { return seat.endpoint->may_await(machine); });
 }
 
 bool Engine::is_used_in_silence(const Machine& machine) {
-  return puller_.has_transfers_from(machine.id) ||
-         std::ranges::any_of(endpoints_.seats(), [&](const SlotState& seat) {
-           return seat.endpoint && seat.endpoint->may_poll(machine);
-         });
+  return puller_.has_transfers_from(machine.id) || endpoints_.any_seat([&](const SlotState& seat) {
+    return seat.endpoint->may_poll(machine);
+  });
 }
 
 Starts Engine::members_with_unfinished_aborts(const Machine& machine) const {

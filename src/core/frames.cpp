@@ -71,7 +71,7 @@ bool Engine::read_evictions(Machine& machine, ByteView& bytes) {
   Evictions& evictions = machine.link.evictions;
   while (const auto slot = evictions.take_from(bytes)) {
     if (endpoints_.in(*slot) == nullptr) continue;
-    Endpoint& endpoint = *endpoints_.seats()[slot->value].endpoint;
+    Endpoint& endpoint = *endpoints_.seats()[*slot].endpoint;
     lifecycle_.stop_if_was_overdue(endpoint);
     quarantines_.fence(endpoint, machine, evictions.peer_acknowledged());
   }

@@ -266,7 +266,13 @@ struct MemberFrame {
   std::uint8_t successor_due = 0;
   /// Not 0 if it failed after it left, and is not.
   std::uint8_t failed_for_good = 0;
+  /// In a roster: the same goes for so many slots after this one, up to `slots_alike_limit`.
+  std::uint16_t slots_alike = 0;
+
+  friend bool operator==(const MemberFrame&, const MemberFrame&) = default;
 };
+
+inline constexpr std::uint16_t slots_alike_limit = 255;
 
 /// Orders all the starts in one slot, whichever agents they were under.
 struct Seniority {

@@ -91,6 +91,9 @@ enum class NoticeKind : std::uint8_t {
   /// the high half for each that is filled again. `overdue` numbers the group of slots.
   departures,
   warning,  ///< A `look` at a machine that has a silent rank. Gossip makes it needless.
+  /// The further endpoints of `subject` have left from the slot in the low half of `version` up to
+  /// that in the high half, in the tenure that begins with the generation `overdue`, and before.
+  ended_tenures,
 };
 inline constexpr std::size_t departures_per_notice = 16;
 

@@ -108,6 +108,11 @@ constexpr Incarnation successor_of(Incarnation incarnation) {
   return {incarnation.value + (std::uint64_t{1} << 16)};
 }
 
+/// The like start of the same agent, so many `slots` further on.
+constexpr Incarnation in_other_slot(Incarnation incarnation, int slots) {
+  return {incarnation.value + static_cast<std::uint64_t>(slots)};
+}
+
 /// Whether both are starts in a slot of one agent, and `one` is the later.
 constexpr bool is_later(Incarnation one, Incarnation other) {
   return one != other && one.value - other.value <= UINT32_MAX;

@@ -32,7 +32,9 @@ struct LedgerLine {
   std::uint8_t successor_due = 0;      ///< As in a MemberFrame.
   std::uint8_t has_death_notice = 0;   ///< Whether a rank has died in this slot of this machine.
   std::uint8_t stopped_receiving = 0;  ///< Of an endpoint of this machine.
-  std::array<std::byte, 5> unused{};
+  std::uint8_t unused = 0;
+  std::uint16_t slots_alike = 0;  ///< The same goes for so many members after this one.
+  std::array<std::byte, 2> unused_as_well{};
   Incarnation last_dead;
   Seniority seniority;  ///< Of that one, or of a leaver of another machine.
   std::array<std::byte, 16> unused_too{};

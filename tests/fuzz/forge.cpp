@@ -310,7 +310,7 @@ Record Forge::datagram(MachineId machine) {
     record.insert(record.end(), bytes_of(failure).begin(), bytes_of(failure).end());
   }
   while (record.size() + sizeof(Notice) <= heartbeat_limit && input_.one_in(4)) {
-    const Notice notice{.kind = input_.below<NoticeKind>(4),
+    const Notice notice{.kind = input_.below<NoticeKind>(6),
                         .hops_left = input_.below<std::uint8_t>(3),
                         .overdue = input_.one_in(2),
                         .version = input_.below<std::uint32_t>(3),
@@ -366,7 +366,7 @@ PeerId Forge::peer() {
 
 Life Forge::life_of(Slot slot) {
   const auto& seats = rig_.engine.endpoints().seats();
-  return slot.value < seats.size() ? seats[slot.value].member.life : Life{};
+  return slot.value < seats.size() ? seats[slot].member.life : Life{};
 }
 
 /// Of a machine of the job, a successor of one, or a stranger.

@@ -24,7 +24,7 @@ class OnALentCore : public testing::Test {
   void hear_message(bool buffered) {
     const EnvelopeFrame envelope{.proposal = Protocol::eager,
                                  .buffered = buffered,
-                                 .life = rig.engine.directory().self().members[0].life};
+                                 .life = rig.engine.directory().self().members[{0}].life};
     rig.receive(peer.machine, bytes_of(envelope));
     rig.flush(false);
   }

@@ -4,8 +4,17 @@
 
 **Found by.** The independent test of stress and long jobs, by a model.
 
-**Likely cause.** Each generation opens a new endpoint, and `RankLifecycle::seat` gives each a new slot until 65,535 are used. `Directory::announced_slots` covers only the first eight for each rank, so `Watches::watch_members` then wants a link to every member's machine.
+**Cause.** Each generation opens a new endpoint, and each gets a new slot until 65,535 are used. The news told of leaves with a bit for each slot, and so covered only the first eight slots for each rank. A group with a later member wanted a link to its machine.
 
-**Fix.** None has been tried. The finder's idea: Let the news cover the endpoints that are open, whatever their slots, or use a leaver's slot again at once. Or have a generation's group not watch its members, as the team's own endpoint revokes it at a loss.
+The links had also crept up before that, for two reasons. A sweep that is not answered in 100 ms asks through relays, and it chose those among all ranks. And a member whose barrier a revocation has broken told every other, in a group of up to 128.
+The relays were the first guess. With only those mended, a machine still had 52 to 64 links after ten generations, and 68 after forty.
 
-**Test.** The case of this name, which is marked as open.
+**Fix.** The news tells of further endpoints in runs of slots, with the latest tenure that has ended there. That takes one or two notices for a team of any age. A slot that has missed some tenures catches up with its neighbours when it is used again, so the runs stay few.
+The notices go before each suspicion, so a machine whose runs are too many asks for links instead. Without a link nobody would ever count a leaver as gone, so the news is believed after 6 to 12 s, when the leaver's last messages can no longer be on their way.
+A sweep's first three retries use relays on four machines, and each further one doubles that. A group on over 64 machines tells of a failure as a large one does.
+
+Using a leaver's slot again at once was argued, and not built. Each tenure takes a name at every agent, and 500 machines would use up the names in 130 rounds of their slots.
+
+**Cost.** A new kind of notice. In a job of over 64 machines, the death of any further endpoint now links its machine to all others, as a rank's does.
+
+**Test.** The case of this name, and `LargeJob.*`. One of those tests demanded a link for the ninth slot, and now demands that there is none until the endpoint dies.

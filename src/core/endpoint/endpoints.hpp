@@ -7,38 +7,12 @@
 
 #include "base/invariant.hpp"
 #include "core/endpoint/direct_observer.hpp"
-#include "core/endpoint/endpoint.hpp"
+#include "core/endpoint/seats.hpp"
 #include "core/environment.hpp"
 #include "core/membership/directory.hpp"
-#include "core/membership/rank_liveness.hpp"
 #include "wire/layout.hpp"
 
 namespace orrery::core {
-
-/// A slot: the truth that MemberFrames spread.
-struct SlotState {
-  wire::MemberFrame member;
-  std::unique_ptr<Endpoint> endpoint;  ///< Null once it has died or left. `Endpoints` sets it.
-  bool restart_expected = false;       ///< The launcher has announced a successor, yet to attach.
-  /// The processes that have left and have a successor here, oldest first. Those that followed one
-  /// another share a frame, so only a stop or a death adds one.
-  std::vector<wire::MemberFrame> earlier_leavers;
-  std::optional<wire::DeathNoticeFrame>
-      death_notice;                             ///< Of the last rank to die here, under any agent.
-  std::vector<wire::LastWordFrame> last_words;  ///< Of the last process to leave.
-  /// It follows the last process that lived to the end of its leave. Addresses carry it.
-  std::uint16_t generation_after_leave = 0;
-  RankLiveness liveness;
-
-  /// The incarnation that had the slot under an earlier agent, if any did.
-  std::optional<Incarnation> former;
-  bool left_under_predecessor = false;
-  /// Its process had attached to an earlier agent, and has yet to attach to this one.
-  bool awaited = false;
-  bool halted = false;  ///< Its launcher has seen the process stop before it attached.
-  /// For how long a process that has no session, and so no pulse, has seemed not to run.
-  std::optional<Silence> absence;
-};
 
 /// No process has addresses this high, and sums of such numbers can't wrap.
 inline constexpr std::uint64_t address_limit = std::uint64_t{1} << 57;
@@ -84,15 +58,15 @@ class Endpoints final : CopyClient {
   DirectObserver& direct() { return *direct_; }
   CopyQueue& copies() { return copies_; }
   [[nodiscard]] const CopyQueue& copies() const { return copies_; }
-  std::vector<SlotState>& seats() { return seats_; }
-  SlotState& seat_of(const Endpoint& endpoint) { return seats_[endpoint.id.slot.value]; }
+  Seats& seats() { return seats_; }
+  SlotState& seat_of(const Endpoint& endpoint) { return seats_[endpoint.id.slot]; }
   /// Null unless there is one.
   [[nodiscard]] const Endpoint* in(wire::Slot slot) const {
-    return slot.value < seats_.size() ? seats_[slot.value].endpoint.get() : nullptr;
+    return slot.value < seats_.size() ? seats_[slot].endpoint.get() : nullptr;
   }
 
   Endpoint* in(wire::Slot slot) {
-    return slot.value < seats_.size() ? seats_[slot.value].endpoint.get() : nullptr;
+    return slot.value < seats_.size() ? seats_[slot].endpoint.get() : nullptr;
   }
   [[nodiscard]] std::size_t count() const { return filled_.size(); }
 
@@ -112,15 +86,21 @@ class Endpoints final : CopyClient {
   void for_each(Visit visit) {
     for (auto next = filled_.begin(); next != filled_.end();) {
       const wire::Slot slot = *next;
-      visit(*seats_[slot.value].endpoint);
+      visit(*seats_[slot].endpoint);
       next = std::ranges::upper_bound(filled_, slot);
     }
+  }
+
+  /// Of the seats that have an endpoint.
+  template <typename Wanted>
+  [[nodiscard]] bool any_seat(Wanted wanted) const {
+    return std::ranges::any_of(filled_, [&](wire::Slot slot) { return wanted(seats_[slot]); });
   }
 
   /// The endpoint that a frame is for, or why the frame is refused.
   tl::expected<Endpoint*, Cause> addressed(wire::Slot slot, wire::Life life) {
     if (slot.value >= seats_.size()) return tl::unexpected(Cause::bad_rank);
-    const SlotState& seat = seats_[slot.value];
+    const SlotState& seat = seats_[slot];
     if (const Cause cause = cause_of(seat.member.state); cause != Cause::none) {
       return tl::unexpected(cause);
     }
@@ -240,7 +220,7 @@ class Endpoints final : CopyClient {
   DirectObserver* direct_ = nullptr;
   CopyQueue copies_;
   Pool<wire::CompletionReport> results_;  ///< Of the requests whose payloads are being copied.
-  std::vector<SlotState> seats_;
+  Seats seats_;
   /// The slots that have an endpoint, in order. Tens of thousands of others may have been left.
   std::vector<wire::Slot> filled_;
 };

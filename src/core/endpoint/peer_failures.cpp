@@ -42,8 +42,16 @@ PeerFailures::PeerFailures(Environment& environment, Directory& directory, Endpo
       ledger_(ledger) {}
 
 bool PeerFailures::receive(Machine& machine, const wire::MemberFrame& frame) {
-  if (frame.slot == wire::no_slot || !begin_tenure(machine, frame.slot, frame.generation))
-    return false;
+  const std::size_t last = frame.slot.value + frame.slots_alike;
+  if (frame.slots_alike > wire::slots_alike_limit || last >= wire::slot_limit) return false;
+  for (wire::MemberFrame single = frame; single.slot.value <= last; ++single.slot.value) {
+    if (!receive_for_slot(machine, single)) return false;
+  }
+  return true;
+}
+
+bool PeerFailures::receive_for_slot(Machine& machine, const wire::MemberFrame& frame) {
+  if (!begin_tenure(machine, frame.slot, frame.generation)) return false;
   if (frame.state == MemberState::left_earlier) return receive_earlier_leave(machine, frame);
   if (frame.state == MemberState::left_under_predecessor)
     return receive_inherited_leave(machine, frame);
@@ -58,7 +66,7 @@ bool PeerFailures::receive(Machine& machine, const wire::MemberFrame& frame) {
           .life = frame.life,
           .state = frame.state,
           .successor_due = frame.state == MemberState::left && frame.successor_due != 0});
-  if (Member& member = machine.members[frame.slot.value]; member.state == MemberState::left)
+  if (Member& member = machine.members[frame.slot]; member.state == MemberState::left)
     member.failed_for_good |= frame.failed_for_good != 0;
   if (frame.state == MemberState::left) note_last_leaver(machine, frame.slot, frame.generation);
   return true;
@@ -98,7 +106,8 @@ bool PeerFailures::receive(Machine& machine, const wire::DeathNoticeFrame& frame
 }
 
 bool PeerFailures::receive(Machine& machine, const wire::LastWordFrame& frame) {
-  last_words_.add({machine.id, frame.slot}, frame.leaver, frame.context, frame.blame);
+  const wire::PeerId peer{machine.id, frame.slot};
+  last_words_.add(peer, directory_.ranks_on(machine.id), frame.leaver, frame.context, frame.blame);
   return true;
 }
 
@@ -224,7 +233,7 @@ bool PeerFailures::receive_earlier_leave(Machine& machine, wire::MemberFrame fra
   }
   frame.state = MemberState::left;
   frame.successor_due = 1;
-  if (!receive(machine, frame)) return false;
+  if (!receive_for_slot(machine, frame)) return false;
   note_last_leaver(machine, frame.slot, last);
   return true;
 }
@@ -241,43 +250,6 @@ void PeerFailures::expect_successor(wire::PeerId peer, bool due) {
     if (Quarantine* quarantine = endpoint.quarantine(peer))
       quarantines_.report_return(endpoint, peer, *quarantine);
   });
-}
-
-void PeerFailures::note_departure(wire::PeerId leaver, bool refilled) {
-  Machine& machine = directory_[leaver.machine];
-  const bool is_first = directory_.find(leaver)->incarnation ==
-                        wire::incarnation_of(machine.agent_id, leaver.slot, 0);
-  if (directory_.is_departure_announced(leaver, is_first))
-    machine.departures.note(leaver.slot, refilled || !is_first);
-}
-
-/// The machine has never spoken for its endpoints here, so this one holds nothing of theirs.
-void PeerFailures::believe_departures(Machine& machine) {
-  const std::size_t slots =
-      directory_.in_job(machine.id)
-          ? std::min(directory_.announced_slots(machine.id), machine.members.size())
-          : machine.members.size();
-  for (wire::Slot slot; slot.value < slots; ++slot.value) {
-    const Member& member = machine.members[slot.value];
-    if (member.vouched || !member.can_be_lost() || !machine.departures.has_left(slot)) continue;
-    if (member.incarnation != wire::incarnation_of(machine.agent_id, slot, 0)) continue;
-    receive(machine, {.state = MemberState::left, .slot = slot});
-    const wire::PeerId peer{machine.id, slot};
-    puller_.abort(peer, Cause::peer_left);
-  }
-}
-
-/// Its own machine may be cut off from this one, or gone. The successor is then lost with it.
-void PeerFailures::believe_refill(wire::PeerId leaver) {
-  Machine& machine = directory_[leaver.machine];
-  const Member* member = directory_.find(leaver);
-  if (member == nullptr || !directory_.is_rank(leaver) || member->state != MemberState::left ||
-      member->successor_due || member->failed_for_good ||
-      member->last_leaver != wire::incarnation_of(machine.agent_id, leaver.slot, 0)) {
-    return;
-  }
-  expect_successor(leaver, true);
-  if (machine.link.state == LinkState::lost) lose(std::array{&machine}, Cause::peer_unreachable);
 }
 
 /// The slot passes to the successor without a loss. If that one is away already, its loss follows.
@@ -336,9 +308,12 @@ void PeerFailures::lose(std::span<Machine* const> machines, Cause cause) {
 }
 
 void PeerFailures::restore(Machine& machine) {
-  for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
+  const auto has_not_left = [](const Member& member) {
+    return member.state != MemberState::left && member.state != MemberState::unknown;
+  };
+  for (const wire::Slot slot : machine.members.slots_where(has_not_left)) {
     const wire::PeerId peer{machine.id, slot};
-    machine.members[slot.value].lost = Cause::none;
+    machine.members[slot].lost = Cause::none;
     endpoints_.for_each([&](Endpoint& endpoint) {
       if (Quarantine* quarantine = endpoint.quarantine(peer))
         quarantines_.report_return(endpoint, peer, *quarantine);
@@ -350,7 +325,8 @@ void PeerFailures::restore(Machine& machine) {
 std::vector<wire::PeerId> PeerFailures::mark_as_lost(Machine& machine, Cause cause) {
   believe_departures(machine);
   // The epoch's end fences their frames, and their agent may never hear of the evictions.
-  for (Member& member : machine.members) member.evicted = false;
+  for (const wire::Slot slot : machine.members.slots_where(&Member::evicted))
+    machine.members[slot].evicted = false;
   std::vector<wire::PeerId> peers;
   machine.collect_members(peers, [](const Member& member) {
     return member.successor_due && member.lost == Cause::none;
@@ -358,7 +334,7 @@ std::vector<wire::PeerId> PeerFailures::mark_as_lost(Machine& machine, Cause cau
   for (const wire::PeerId leaver : peers)
     endpoints_.for_each([&](Endpoint& endpoint) { standings_.orphan_messages(endpoint, leaver); });
   machine.collect_members(peers, &Member::can_be_lost);
-  for (const wire::PeerId peer : peers) machine.members[peer.slot.value].lost = cause;
+  for (const wire::PeerId peer : peers) machine.members[peer.slot].lost = cause;
   return peers;
 }
 

@@ -24,6 +24,8 @@ class PeerFailures {
   bool receive(Machine& machine, const wire::LastWordFrame& frame);
   /// Whom the peer has blamed in that context, if its leave has brought that word.
   std::optional<std::uint64_t> last_word_of(wire::PeerId peer, Context context);
+  /// Believes the news of leavers that no link will tell of (peer_failures_departures.cpp).
+  void tick();
   /// The ranks of a machine that has never had a link are back, as the table presumes them.
   void restore(Machine& machine);
   /// Other machines say that the slot of a first rank that has left is filled again.
@@ -71,6 +73,7 @@ class PeerFailures {
  private:
   std::vector<wire::PeerId> mark_as_lost(Machine& machine, Cause cause);
   void lose(wire::PeerId peer, Cause cause);
+  bool receive_for_slot(Machine& machine, const wire::MemberFrame& frame);
   void note_last_send(Machine& machine, const wire::MemberFrame& frame);
   bool receive_earlier_leave(Machine& machine, wire::MemberFrame frame);
   bool receive_inherited_leave(Machine& machine, wire::MemberFrame frame);
@@ -81,7 +84,9 @@ class PeerFailures {
   void expect_successor(wire::PeerId peer, bool due);
   void mourn_skipped_successor(Machine& machine, wire::Slot slot, std::uint16_t generation);
   void note_departure(wire::PeerId leaver, bool refilled);
+  void catch_up_with(Machine& machine, const SlotRuns<std::uint16_t>& tenures);
   void believe_departures(Machine& machine);
+  void believe_leave(Machine& machine, wire::Slot slot, std::uint16_t generation);
   void succeed_leaver(wire::PeerId peer, const Member& successor);
 
   Environment& environment_;
@@ -95,6 +100,7 @@ class PeerFailures {
   AccessResponder& accesses_;
   Ledger& ledger_;
   LastWords last_words_;
+  std::size_t ticks_ = 0;
 };
 
 }  // namespace orrery::core

@@ -43,7 +43,7 @@ bool PeerFailures::begin_tenure(Machine& machine, wire::Slot slot, std::uint16_t
   const bool had_tenant = machine.make_member(slot).state != MemberState::unknown;
   const wire::PeerId gone = directory_.resting_place_of({machine.id, slot});
   if (had_tenant) end_tenure(machine, slot, next.seated_at == last.seated_at);
-  machine.aliases[slot] = *alias;
+  machine.aliases.assign({slot, slot}, *alias);
   if (had_tenant)
     endpoints_.for_each([&](Endpoint& endpoint) { standings_.update(endpoint, gone); });
   const Member* foretold = directory_.find({*alias, slot});
@@ -56,8 +56,8 @@ bool PeerFailures::begin_tenure(Machine& machine, wire::Slot slot, std::uint16_t
 void PeerFailures::move_in(Machine& machine, wire::PeerId foretold) {
   const wire::Slot slot = foretold.slot;
   Machine& record = directory_[foretold.machine];
-  machine.members[slot.value] = std::exchange(record.members[slot.value], {});
-  ledger_.note_member(machine, slot, machine.members[slot.value]);
+  machine.members[slot] = std::exchange(record.members[slot], {});
+  ledger_.note_member(machine, slot, machine.members[slot]);
   // That is what the lack of a line would say, once the tenure is over.
   ledger_.note_member(record, slot, {.state = MemberState::left});
   endpoints_.for_each([&](Endpoint& endpoint) {
@@ -155,7 +155,7 @@ void PeerFailures::lose_predecessor(Endpoint& endpoint, wire::PeerId peer,
 
 void PeerFailures::end_tenure(Machine& machine, wire::Slot slot, bool has_left) {
   const wire::PeerId peer{machine.id, slot};
-  Member& member = machine.members[slot.value];
+  Member& member = machine.members[slot];
   // The messages of a leaver whose agent was replaced before it was heard of have been dropped.
   const bool is_whole =
       !member.vouched || wire::is_start_under(machine.agent_id, member.incarnation);

@@ -36,7 +36,7 @@ void Quarantines::brief(Endpoint& endpoint) {
 void Quarantines::acquaint(Endpoint& endpoint) {
   for (const Machine* machine : directory_.met()) {
     for (wire::PeerId rank{machine->id}; directory_.is_rank(rank); ++rank.slot.value) {
-      const Incarnation incarnation = machine->members[rank.slot.value].incarnation;
+      const Incarnation incarnation = machine->members[rank.slot].incarnation;
       if (incarnation == directory_.first_start_of(rank)) continue;
       environment_.host.acquaint(
           *endpoint.session,
@@ -285,8 +285,8 @@ void Quarantines::note_bygone_leavers(Endpoint& survivor) {
 /// Whether its agent has yet to tell if it is there, and as which incarnation.
 bool Quarantines::awaits_word_of(wire::PeerId peer) {
   const Machine& machine = directory_[peer.machine];
-  if (directory_.is_self(machine)) return endpoints_.seats()[peer.slot.value].awaited;
-  const Member& member = machine.members[peer.slot.value];
+  if (directory_.is_self(machine)) return endpoints_.seats()[peer.slot].awaited;
+  const Member& member = machine.members[peer.slot];
   return member.foretold || (!member.vouched && machine.link.wanted());
 }
 
@@ -294,7 +294,7 @@ bool Quarantines::awaits_word_of(wire::PeerId peer) {
 Incarnation Quarantines::lost_incarnation(wire::PeerId peer, Cause cause) {
   const Incarnation latest = directory_.find(peer)->incarnation;
   if (cause != Cause::agent_lost || peer.machine != directory_.self().id) return latest;
-  return endpoints_.seats()[peer.slot.value].former.value_or(latest);
+  return endpoints_.seats()[peer.slot].former.value_or(latest);
 }
 
 void Quarantines::announce_loss(Endpoint& endpoint, wire::PeerId peer,

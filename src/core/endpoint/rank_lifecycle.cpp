@@ -44,16 +44,26 @@ void remember_leaver(SlotState& seat) {
   leavers.push_back(leaver);
 }
 
+void write_run(Stream& stream, SlotRange range, wire::MemberFrame frame) {
+  for (; range.first <= range.last; range.first = frame.slot + (frame.slots_alike + 1)) {
+    frame.slot = range.first;
+    frame.slots_alike = std::min<std::size_t>(range.size() - 1, wire::slots_alike_limit);
+    stream.append(frame);
+  }
+}
+
 bool has_late_store_from(const Endpoint& endpoint, wire::MachineId machine) {
   return endpoint.has_late_store([&](wire::PeerId writer) { return writer.machine == machine; });
 }
 
 /// For a machine of another job. Its word of a leaver may have come in a datagram instead.
 bool has_sent_roster(const Machine& machine) {
-  for (wire::Slot slot; slot.value < machine.members.size(); ++slot.value) {
-    if (machine.members[slot.value].vouched && !machine.departures.has_left(slot)) return true;
-  }
-  return false;
+  return machine.members.find_run([&](SlotRange range, const Member& member) {
+    for (; member.vouched && range.first <= range.last; ++range.first.value) {
+      if (!machine.departures.has_left(range.first)) return true;
+    }
+    return false;
+  });
 }
 
 }  // namespace
@@ -74,7 +84,7 @@ RankLifecycle::RankLifecycle(Environment& environment, Directory& directory, Lin
 void RankLifecycle::inherit(const wire::LedgerLine& line) {
   const wire::Slot slot = line.peer.slot;
   while (endpoints_.seats().size() <= slot.value) add_seat();
-  SlotState& seat = endpoints_.seats()[slot.value];
+  SlotState& seat = endpoints_.seats()[slot];
   seat.former = line.incarnation;
   if (line.has_death_notice != 0)
     seat.death_notice = {.slot = slot, .incarnation = line.last_dead, .seniority = line.seniority};
@@ -114,7 +124,7 @@ tl::expected<Endpoint*, wire::AttachRefusal> RankLifecycle::seat(wire::Slot slot
   // It may also have been thrown out by this very agent.
   const bool had_it = survivor && slot.value < endpoints_.seats().size();
   if (!directory_.is_rank(id) && !had_it) return tl::unexpected(AttachRefusal::no_such_rank);
-  SlotState& seat = endpoints_.seats()[slot.value];
+  SlotState& seat = endpoints_.seats()[slot];
   if (seat.member.state == MemberState::left && !seat.restart_expected) {
     return tl::unexpected(AttachRefusal::rank_left);
   }
@@ -247,7 +257,7 @@ void RankLifecycle::die(Endpoint& endpoint) {
 
 void RankLifecycle::miss(const wire::RankExit& exit) {
   if (exit.slot.value >= endpoints_.seats().size()) return;
-  SlotState& seat = endpoints_.seats()[exit.slot.value];
+  SlotState& seat = endpoints_.seats()[exit.slot];
   seat.restart_expected = exit.restarts != 0;
   if (seat.member.state == MemberState::left &&
       seat.restart_expected != (seat.member.successor_due != 0)) {
@@ -266,7 +276,7 @@ void RankLifecycle::miss(const wire::RankExit& exit) {
 
 void RankLifecycle::note_pause(const wire::RankPause& pause) {
   if (!directory_.is_rank({directory_.self().id, pause.slot})) return;
-  SlotState& seat = endpoints_.seats()[pause.slot.value];
+  SlotState& seat = endpoints_.seats()[pause.slot];
   if (!seat.endpoint || seat.endpoint->session || environment_.settings.allow_stopped) return;
   seat.halted = pause.stopped != 0;
   if (seat.absence) return;
@@ -276,16 +286,19 @@ void RankLifecycle::note_pause(const wire::RankPause& pause) {
 
 void RankLifecycle::write_roster(Machine& machine) {
   Stream& stream = links_.stream_to(machine);
-  for (const SlotState& seat : endpoints_.seats()) {
+  // An endpoint that is amid its leave may have to be left out, so its seat must be in no run.
+  for (const auto& leaver : departing_) endpoints_.seat_of(*leaver);
+  endpoints_.seats().for_each_run([&](SlotRange range, const SlotState& seat) {
     if (seat.death_notice &&
         !wire::is_start_under(directory_.self().agent_id, seat.death_notice->incarnation))
       stream.append(*seat.death_notice);
-    if (seat.awaited && seat.member.state == MemberState::present) continue;
+    if (seat.awaited && seat.member.state == MemberState::present) return;
     const auto tell = [&](const wire::MemberFrame& frame) { stream.append(as_told(seat, frame)); };
     for (const wire::LastWordFrame& word : seat.last_words) stream.append(word);
     // A machine that had no link when a rank left would take its successor for news of a death.
     std::ranges::for_each(seat.earlier_leavers, tell);
     if (seat.endpoint) seat.endpoint->told_of_last_send.erase(machine.id);
+    if (range.size() > 1) return write_run(stream, range, as_told(seat, seat.member));
     Endpoint* back =
         seat.member.state == MemberState::present ? seat.endpoint.get() : leaver_of(seat);
     if (back != nullptr && has_late_store_from(*back, machine.id)) {
@@ -293,7 +306,7 @@ void RankLifecycle::write_roster(Machine& machine) {
     } else {
       tell(seat.member);
     }
-  }
+  });
   stream.append(wire::RosterFrame{});
   machine.link.introduced_at = stream.end();
 }
@@ -329,8 +342,8 @@ bool RankLifecycle::may_tell(const SlotState& seat, const Machine& machine) cons
 
 SlotState& RankLifecycle::add_seat() {
   const wire::Slot slot{static_cast<std::uint16_t>(endpoints_.seats().size())};
-  SlotState& seat =
-      endpoints_.seats().emplace_back(SlotState{{.state = MemberState::present, .slot = slot}});
+  SlotState& seat = endpoints_.seats().make(slot);
+  seat.member = {.state = MemberState::present, .slot = slot};
   endpoints_.fill(seat);
   return seat;
 }
@@ -338,16 +351,17 @@ SlotState& RankLifecycle::add_seat() {
 /// Slots take turns, so that news of one tenant is long past before the next comes. That of an
 /// endpoint which has died is kept, in case its process was only thrown out.
 SlotState* RankLifecycle::reuse_seat() {
-  std::vector<SlotState>& seats = endpoints_.seats();
+  Seats& seats = endpoints_.seats();
   for (std::size_t tried = 0; tried < seats.size(); ++tried) {
-    SlotState& seat = seats[next_to_reuse_++ % seats.size()];
+    SlotState& seat = seats[{static_cast<std::uint16_t>(next_to_reuse_++ % seats.size())}];
     const wire::PeerId id{directory_.self().id, seat.member.slot};
     const std::uint16_t last = wire::first_of_tenure(seat.member.generation);
     const int next =
         last == 0 ? wire::first_reused_generation : last + wire::generations_in_a_tenure;
     if (seat.member.state != MemberState::left || directory_.is_rank(id) || next > UINT16_MAX)
       continue;
-    const auto generation = static_cast<std::uint16_t>(next);
+    // A slot that has missed some turns catches up with its neighbours, so that they form a run.
+    const std::uint16_t generation = latest_tenure_ = std::max<int>(next, latest_tenure_);
     if (!directory_.alias_for(directory_.self(), id.slot, generation)) return nullptr;
     seat = {{.slot = id.slot, .generation = generation, .life = {generation}}};
     endpoints_.fill(seat);
@@ -426,18 +440,21 @@ void RankLifecycle::tell_last_words(const Endpoint& leaver) {
         {.slot = slot, .context = context, .leaver = incarnation, .blame = blame});
     links_.tell_all_at_leisure(seat.last_words.back(), [](const Machine&) { return true; });
   }
+  if (seat.last_words.empty()) return;
+  if (const auto oldest = last_speakers_.add(slot, directory_.ranks_on(leaver.id.machine)))
+    endpoints_.seats()[*oldest].last_words = {};
 }
 
 /// Leaving fails no wildcard, so it is told without haste. But should this machine fall silent,
 /// its neighbours will make the whole job look, and must be able to say which ranks had left.
 void RankLifecycle::tell_of_leave(SlotState& seat) {
-  if (directory_.is_departure_announced(seat.endpoint->id, seat.member.generation == 0)) {
+  if (directory_.is_announced(seat.endpoint->id)) {
     for (Machine* machine : directory_.met()) {
       if (!machine->neighbour || machine->link.state != LinkState::dormant) continue;
       witnesses_.insert(machine->id);
       links_.want(*machine);
     }
-    detector_.announce_departure(seat.member.slot, seat.member.generation > 0);
+    detector_.announce_departure(seat.member.slot, seat.member.generation);
   }
   seat.endpoint->leave_notice = links_.tell_all_at_leisure(
       seat.member, [&](const Machine& machine) { return may_tell(seat, machine); });

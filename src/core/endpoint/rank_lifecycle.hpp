@@ -119,7 +119,9 @@ class RankLifecycle {
   std::vector<FailureList::Entry> recent_failures_;
   /// Neighbours that were linked only to hear of a leave. Their loss fails none.
   MachineSet witnesses_;
+  LastWords::Speakers last_speakers_;
   std::size_t next_to_reuse_ = 0;
+  std::uint16_t latest_tenure_ = 0;  ///< The first generation of the last that has begun.
   bool liveness_changed_ = false;
 };
 

@@ -52,8 +52,8 @@ bool Sweeper::is_short_of_names() const {
 
 /// What such an endpoint is in the midst of may name any peer.
 bool Sweeper::has_endpoint_in_a_copy() const {
-  return std::ranges::any_of(endpoints_.seats(), [&](const SlotState& seat) {
-    return seat.endpoint && (!seat.endpoint->copies.empty() || seat.endpoint->stranded_slices > 0);
+  return endpoints_.any_seat([&](const SlotState& seat) {
+    return !seat.endpoint->copies.empty() || seat.endpoint->stranded_slices > 0;
   });
 }
 
@@ -64,10 +64,9 @@ bool Sweeper::is_long_gone(const Machine& machine) const {
     return false;
   }
   const auto awaits_group = [&](const SlotState& seat) {
-    return seat.endpoint && seat.endpoint->unenrolled.contains(machine.id);
+    return seat.endpoint->unenrolled.contains(machine.id);
   };
-  return !directory_.aliases().contains({machine.id, {}}) &&
-         std::ranges::none_of(endpoints_.seats(), awaits_group);
+  return !directory_.aliases().contains({machine.id, {}}) && !endpoints_.any_seat(awaits_group);
 }
 
 MachineSet Sweeper::machines_in_use() const {

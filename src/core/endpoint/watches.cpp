@@ -64,7 +64,7 @@ void Watches::dismiss(Endpoint& endpoint, Context context, wire::PeerId peer) {
 bool Watches::watch_by_news(wire::PeerId peer) {
   if (directory_.is_rank(peer)) return true;
   Member* member = directory_.is_announced(peer) ? directory_.find(peer) : nullptr;
-  if (member == nullptr || !directory_.is_as_presumed(peer, *member)) return false;
+  if (member == nullptr || !directory_.is_untroubled(peer, *member)) return false;
   member->watched_by_news = true;
   return true;
 }

@@ -32,11 +32,12 @@ wire::Snapshot SnapshotTaker::take() && {
                       .envelope_limit = settings.envelope_limit,
                       .pinned_limit = settings.pinned_bytes,
                       .statistics = environment_.statistics};
-  for (const SlotState& seat : endpoints_.seats()) {
-    wire::SnapshotEndpoint& entry = snapshot_.endpoints.emplace_back();
-    entry = {.slot = seat.member.slot, .absence = cause_of(seat.member.state)};
-    if (!seat.endpoint) continue;
-    Endpoint& endpoint = *seat.endpoint;
+  endpoints_.seats().for_each_run([&](SlotRange range, const SlotState& seat) {
+    for (; range.first <= range.last; ++range.first.value)
+      snapshot_.endpoints.push_back({.slot = range.first, .absence = cause_of(seat.member.state)});
+  });
+  endpoints_.for_each([&](Endpoint& endpoint) {
+    wire::SnapshotEndpoint& entry = snapshot_.endpoints[endpoint.id.slot.value];
     entry.holds_senders = Backpressure::refuses_any(endpoint) ? 1 : 0;
     entry.owner = endpoint.owner;
     entry.messages = endpoint.credit.envelopes;
@@ -46,7 +47,7 @@ wire::Snapshot SnapshotTaker::take() && {
     list_losses(endpoint);
     if (endpoint.session)
       environment_.host.add_to(snapshot_, *endpoint.session, entry.slot, share_);
-  }
+  });
   list_pulls();
   list_links();
   return std::move(snapshot_);

@@ -13,7 +13,8 @@ constexpr std::size_t ticks_between_turns = 4;
 /// A job that ends all at once is over by then, and has no use for the news.
 constexpr std::size_t quiet_ticks_after_finish = 750ms / tick_interval;
 
-std::vector<wire::Notice> notices_of(const Departures& departures, const wire::AgentId& subject) {
+std::vector<wire::Notice> notices_of(const Departures& departures, const wire::AgentId& subject,
+                                     std::size_t runs) {
   std::vector<wire::Notice> notices;
   const std::vector<std::uint32_t>& words = departures.words();
   for (std::size_t index = 0; index < words.size(); ++index) {
@@ -21,6 +22,12 @@ std::vector<wire::Notice> notices_of(const Departures& departures, const wire::A
     notices.push_back({wire::NoticeKind::departures, 0, static_cast<std::uint16_t>(index),
                        words[index], subject});
   }
+  const std::size_t limit = notices.size() + runs;
+  departures.ended_tenures().for_each([&](SlotRange range, std::uint16_t tenure) {
+    if (notices.size() == limit) return;
+    notices.push_back({wire::NoticeKind::ended_tenures, 0, tenure,
+                       std::uint32_t{range.last.value} << 16 | range.first.value, subject});
+  });
   return notices;
 }
 
@@ -34,14 +41,32 @@ DepartureNews::DepartureNews(Directory& directory, HeartbeatWriter& heartbeat_wr
       waits_(directory.job_size()),
       turns_(burst_of_turns) {}
 
-void DepartureNews::announce(wire::Slot slot, bool refilled) {
-  directory_.self().departures.note(slot, refilled);
-  pass_on_changes(directory_.self());
+bool DepartureNews::announce(wire::Slot slot, std::uint16_t generation) {
+  Machine& self = directory_.self();
+  if (directory_.is_rank({self.id, slot})) {
+    self.departures.note(slot, generation > 0);
+  } else {
+    self.departures.note_tenure({slot, slot}, wire::first_of_tenure(generation));
+  }
+  pass_on_changes(self);
+  return self.departures.ended_tenures().run_count() <= directory_.announced_runs(self.id);
+}
+
+void DepartureNews::hear_of_tenures(Machine& subject, const wire::Notice& notice) {
+  const SlotRange range{{static_cast<std::uint16_t>(notice.version)},
+                        {static_cast<std::uint16_t>(notice.version >> 16)}};
+  const wire::PeerId first{subject.id, range.first};
+  if (notice.subject != subject.agent_id || range.last == wire::no_slot ||
+      directory_.is_rank(first) || !directory_.is_announced(first)) {
+    return;
+  }
+  subject.departures.note_tenure(range, wire::first_of_tenure(notice.overdue));
+  pass_on_changes(subject);
 }
 
 void DepartureNews::hear(Machine& subject, const wire::Notice& notice) {
   if (notice.subject != subject.agent_id ||
-      notice.overdue * wire::departures_per_notice >= directory_.announced_slots(subject.id)) {
+      notice.overdue * wire::departures_per_notice >= directory_.ranks_on(subject.id)) {
     return;
   }
   std::vector<wire::PeerId> leavers;
@@ -65,12 +90,12 @@ void DepartureNews::tell_strangers() {
   Departures departures;
   const std::size_t slots = std::min(self.members.size(), slots_told_to_strangers);
   for (wire::Slot slot; slot.value < slots; ++slot.value) {
-    const Member& member = self.members[slot.value];
+    const Member& member = self.members[slot];
     const bool is_first = member.incarnation == wire::incarnation_of(self.agent_id, slot, 0);
     if (member.state == wire::MemberState::left && is_first)
       departures.note(slot, member.successor_due);
   }
-  const std::vector<wire::Notice> notices = notices_of(departures, self.agent_id);
+  const std::vector<wire::Notice> notices = notices_of(departures, self.agent_id, 0);
   if (notices.empty()) return;
   for (const Machine* machine : directory_.met()) {
     const LinkState state = machine->link.state;
@@ -116,12 +141,13 @@ void DepartureNews::tick() {
     const Machine& subject = *changed_.front();
     waits_[subject.id.value] = false;
     tell_neighbours(subject);
-    told += subject.departures.words().size();
+    told += subject.departures.words().size() + subject.departures.ended_tenures().run_count();
   }
 }
 
 void DepartureNews::tell_neighbours(const Machine& subject) {
-  for (const wire::Notice& notice : notices_of(subject.departures, subject.agent_id)) {
+  const std::size_t runs = directory_.announced_runs(subject.id);
+  for (const wire::Notice& notice : notices_of(subject.departures, subject.agent_id, runs)) {
     for (const Machine* neighbour : neighbours_) {
       if (neighbour != &subject) heartbeat_writer_.tell(neighbour->id, notice);
     }

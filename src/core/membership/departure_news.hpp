@@ -14,8 +14,9 @@ class DepartureNews {
   DepartureNews(Directory& directory, HeartbeatWriter& heartbeat_writer,
                 const std::vector<Machine*>& neighbours);
 
-  /// One of this machine's ranks has left.
-  void announce(wire::Slot slot, bool refilled);
+  /// One of this machine's endpoints has left. False if the notices can't tell of all that have.
+  bool announce(wire::Slot slot, std::uint16_t generation);
+  void hear_of_tenures(Machine& subject, const wire::Notice& notice);
   void hear(Machine& subject, const wire::Notice& notice);
   /// Passes on all that is known of the subject's departures.
   void tell_neighbours(const Machine& subject);

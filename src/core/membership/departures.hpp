@@ -5,11 +5,15 @@
 //
 // A slot only ever moves on, so reports can be merged in any order. Every machine opens a link when
 // it hears of a restart, so later incarnations need no such report.
+//
+// The further endpoints of a large job may be any number, so they are told in runs. A slot passes
+// to its next tenant only after a leave, so the latest tenure that has ended says all.
 #pragma once
 
 #include <utility>
 #include <vector>
 
+#include "core/membership/slot_runs.hpp"
 #include "wire/heartbeats.hpp"
 
 namespace orrery::core {
@@ -28,6 +32,22 @@ class Departures {
     words_[index] |= word;
   }
 
+  /// A tenure is known by its first generation.
+  void note_tenure(SlotRange range, std::uint16_t tenure) {
+    while (range.first <= range.last) {
+      const auto [part, ended] = tenures_.start_of(range);
+      if (ended == nullptr || *ended < tenure) {
+        tenures_.assign(part, tenure);
+        changed_ = true;
+      }
+      range.first = part.last + 1;
+    }
+  }
+
+  [[nodiscard]] bool empty() const { return words_.empty() && tenures_.empty(); }
+  [[nodiscard]] const SlotRuns<std::uint16_t>& ended_tenures() const { return tenures_; }
+  /// What `ended_tenures` were when this was last called.
+  SlotRuns<std::uint16_t> take_aged_tenures() { return std::exchange(aged_tenures_, tenures_); }
   [[nodiscard]] bool has_left(wire::Slot slot) const {
     const std::size_t index = slot.value / slots_per_word;
     return index < words_.size() &&
@@ -43,6 +63,8 @@ class Departures {
   static constexpr std::uint32_t left_and_refilled = left | left << slots_per_word;
 
   std::vector<std::uint32_t> words_;
+  SlotRuns<std::uint16_t> tenures_;
+  SlotRuns<std::uint16_t> aged_tenures_;
   bool changed_ = false;
 };
 

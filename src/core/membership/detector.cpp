@@ -249,14 +249,18 @@ void Detector::confirm(Machine& machine, Instant pinged_at, const wire::Heartbea
 /// After a mass failure, a link for each return would connect every machine to every other for
 /// good.
 void Detector::reunite(Machine& machine, const wire::Heartbeat& pong, bool is_as_presumed) {
-  const auto is_only_presumed = [](const Member& member) {
-    return member.state == wire::MemberState::unknown ||
-           (member.state == wire::MemberState::present && !member.vouched && !member.foretold);
+  // Unlike a rank, a further endpoint that has left gets no successor.
+  const auto has_history = [&](SlotRange range, const Member& member) {
+    if (member.state == wire::MemberState::left)
+      return directory_.is_rank({machine.id, range.first});
+    return member.state != wire::MemberState::unknown &&
+           (member.state != wire::MemberState::present || member.vouched || member.foretold);
   };
+  const bool is_all_announced =
+      directory_.is_large_job() || machine.members.size() <= directory_.ranks_on(machine.id);
   const bool needs_no_roster = is_as_presumed && !machine.neighbour && !machine.link.was_wanted &&
-                               pong.wants_connection == 0 &&
-                               machine.members.size() <= directory_.announced_slots(machine.id) &&
-                               std::ranges::all_of(machine.members, is_only_presumed);
+                               pong.wants_connection == 0 && is_all_announced &&
+                               !machine.members.find_run(has_history);
   needs_no_roster ? links_.restore_dormant(machine) : links_.open(machine);
 }
 
@@ -283,6 +287,7 @@ void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at
     case wire::NoticeKind::look:
     case wire::NoticeKind::warning: return hear_look(*subject, notice, sent_at, reminder);
     case wire::NoticeKind::departures: return departure_news_.hear(*subject, notice);
+    case wire::NoticeKind::ended_tenures: return departure_news_.hear_of_tenures(*subject, notice);
     case wire::NoticeKind::introduce:
       heartbeat_writer_.tell(subject->id,
                              {.kind = wire::NoticeKind::look, .subject = sender.agent_id});
@@ -306,7 +311,7 @@ void Detector::hear_look(Machine& subject, const wire::Notice& notice, Instant s
       notice.subject.original() && (suspicion || notice.kind == wire::NoticeKind::warning);
   if (is_about_silence && liveness_gossip_.replaces_floods()) {
     // The tables don't tell of departures, so those still need the flood.
-    if (subject.departures.words().empty()) return;
+    if (subject.departures.empty()) return;
   } else {
     subject.gossip.needs_own_pong |= !is_about_silence;
     // A suspicion adds nothing to a lease that is being kept. Other news needs a fresh answer.
@@ -455,7 +460,7 @@ void Detector::await_restarts(Machine& machine) {
   const auto may_restart = [](const Member& member) {
     return member.state == wire::MemberState::dead || member.successor_due;
   };
-  if (std::ranges::none_of(machine.members, may_restart)) {
+  if (!machine.members.any_of(may_restart)) {
     machine.lease.stop();
   } else if (machine.lease.wants_ping(environment_.now, restart_retry_interval)) {
     heartbeat_writer_.ping(machine);
@@ -484,7 +489,7 @@ void Detector::raise_suspicion(Machine& machine) {
     news_flood_.tell_some_neighbours(
         {.kind = wire::NoticeKind::introduce, .subject = machine.agent_id}, introducers);
   }
-  if (in_tables && (answers_others || machine.departures.words().empty())) return;
+  if (in_tables && (answers_others || machine.departures.empty())) return;
   const bool news = !lost || environment_.now - gossip.expired_at <= news_after_loss;
   if (machine.neighbour && news && environment_.now - gossip.forwarded_at >= news_memory) {
     const bool overdue = lost || machine.has_silent_member ||

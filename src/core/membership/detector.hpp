@@ -41,8 +41,9 @@ class Detector {
   /// One of them may be about to.
   void ask_to_be_looked_at(bool overdue) { news_flood_.ask_to_be_looked_at(overdue); }
   /// One of them has left, which matters to the others only if they lose this machine.
-  void announce_departure(wire::Slot slot, bool refilled) {
-    departure_news_.announce(slot, refilled);
+  void announce_departure(wire::Slot slot, std::uint16_t generation) {
+    const bool is_told = departure_news_.announce(slot, generation);
+    if (!is_told && !heartbeat_writer_.tidings.roster_changed) announce_roster_change(false);
   }
   /// The leavers that, by the datagrams since the last call, have turned out to have successors.
   std::vector<wire::PeerId> take_refilled_slots() { return departure_news_.take_refilled_slots(); }

@@ -69,6 +69,11 @@ void Directory::meet_whole_job() {
   for (std::size_t distance = 0; distance < job_size(); ++distance) (*this)[after_self(distance)];
 }
 
+void Directory::fold_members() {
+  for (Machine* machine : met_) machine->members.fold();
+  for (const auto& [alias, id] : aliases_) machines_[id.value]->members.fold();
+}
+
 wire::JobTable Directory::current_table() const {
   wire::JobTable table = *table_;
   for (const Machine* machine : met_) {

@@ -56,9 +56,9 @@ class Directory {
   /// Null unless the peer is known to exist, or to have existed.
   Member* find(wire::PeerId peer) {
     if (!has_record(peer.machine)) return nullptr;
-    std::vector<Member>& members = (*this)[peer.machine].members;
+    Members& members = (*this)[peer.machine].members;
     if (peer.slot.value >= members.size()) return nullptr;
-    Member& member = members[peer.slot.value];
+    Member& member = members[peer.slot];
     return member.state != wire::MemberState::unknown ? &member : nullptr;
   }
 
@@ -100,24 +100,28 @@ class Directory {
   [[nodiscard]] bool is_rank(wire::PeerId peer) const {
     return peer.slot.value < ranks_on(peer.machine);
   }
-  /// The whole job hears of the failures and leaves in so many of the machine's slots. In a large
-  /// job those include the first further endpoints, such as MPI's, so that waiting for any of them
-  /// doesn't link every machine to every other.
-  [[nodiscard]] std::size_t announced_slots(wire::MachineId id) const {
-    constexpr std::size_t slots_for_each_rank = 8;
-    return (is_large_job() ? slots_for_each_rank : 1) * ranks_on(id);
-  }
+  /// Whether the whole job hears of its failure or leave. In a large job that goes for further
+  /// endpoints too, so that waiting for any of them doesn't link every machine to every other.
   [[nodiscard]] bool is_announced(wire::PeerId peer) const {
-    return peer.slot.value < announced_slots(peer.machine);
+    return is_rank(peer) || (is_large_job() && in_job(peer.machine));
   }
-  /// A later tenant of a further endpoint's slot has another name, so it is no news of the first.
-  [[nodiscard]] bool is_departure_announced(wire::PeerId leaver, bool is_first_in_slot) const {
-    return is_first_in_slot ? is_announced(leaver) : is_rank(leaver);
+  /// The notices of a machine's departures go before all other news of it, so they tell of only so
+  /// many runs. A machine that has more asks the others to open a link.
+  [[nodiscard]] std::size_t announced_runs(wire::MachineId id) const {
+    constexpr std::size_t runs_for_any_machine = 16;
+    return runs_for_any_machine + ranks_on(id);
   }
   /// Whether the table alone says as much of this rank.
   [[nodiscard]] bool is_as_presumed(wire::PeerId rank, const Member& member) const {
     return member.state == wire::MemberState::present && member.life == wire::Life{} &&
            member.incarnation == first_start_of(rank);
+  }
+  /// Whether this further endpoint is in its first life, under the agent that the table names.
+  [[nodiscard]] bool is_untroubled(wire::PeerId peer, const Member& member) const {
+    const std::uint16_t first = wire::first_of_tenure(member.life.value);
+    return member.state == wire::MemberState::present && member.life.value == first &&
+           member.incarnation ==
+               wire::incarnation_of(table_->machines[peer.machine.value], peer.slot, first);
   }
   [[nodiscard]] Incarnation first_start_of(wire::PeerId rank) const {
     return wire::incarnation_of(table_->machines[rank.machine.value], rank.slot, 0);
@@ -130,6 +134,8 @@ class Directory {
   /// Every record made so far. It may grow during a loop, so index it.
   [[nodiscard]] const std::vector<Machine*>& met() const { return met_; }
   void meet_whole_job();
+  /// For each tick. No reference to a Member outlasts it.
+  void fold_members();
 
   [[nodiscard]] Duration job_age_at_start() const { return table_->age; }
   [[nodiscard]] Duration seated_over() const { return table_->seated_over; }

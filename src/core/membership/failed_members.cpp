@@ -21,7 +21,7 @@ bool is_waited_for(const Machine& machine, const wire::Failure& failure, const S
 /// A stop stays listed for a while after the rank is back. It says nothing of its predecessors.
 bool is_over(const Machine& machine, const wire::Failure& failure) {
   if (failure.slot.value >= machine.members.size()) return false;
-  const Member& member = machine.members[failure.slot.value];
+  const Member& member = machine.members[failure.slot];
   return member.can_be_lost() && !machine.has_yet_to_lose(failure) &&
          member.incarnation ==
              wire::incarnation_of(machine.agent_id, failure.slot, failure.generation);
@@ -41,7 +41,7 @@ bool calls_for_evictions(const Machine& machine, Instant now) {
 /// eviction lets them do without.
 void stop_waiting_for_answers(Links& links, Machine& machine, wire::Slot slot) {
   if (slot.value >= machine.members.size()) return;
-  const Member& member = machine.members[slot.value];
+  const Member& member = machine.members[slot];
   if (member.state == wire::MemberState::dead || member.state == wire::MemberState::stopped) {
     if (!machine.link.evictions.contains(slot)) links.evict(machine, slot, member.lost);
   } else if (member.follows_death) {

@@ -7,8 +7,6 @@ using wire::LedgerLine;
 using wire::MemberState;
 
 std::vector<LedgerLine> Ledger::open(std::span<const LedgerLine> lines) {
-  std::vector<LedgerLine> seats;
-  // A machine's line comes before those of its members.
   for (const LedgerLine& line : lines) {
     if (line.kind == LedgerKind::start) {
       directory_.add_predecessor(line.agent_id.incarnation);
@@ -17,19 +15,20 @@ std::vector<LedgerLine> Ledger::open(std::span<const LedgerLine> lines) {
     } else if (line.kind == LedgerKind::alias) {
       directory_.restore_alias(line.peer.machine, {line.under, {line.seated_at, line.generation}},
                                line.agent_id);
-    } else if (line.kind == LedgerKind::blank) {
-      if (line.peer.slot == wire::no_slot)
-        directory_.restore_vacancy(line.peer.machine, line.agent_id);
-    } else if (line.peer.machine == directory_.self().id) {
-      seats.push_back(line);
-    } else {
-      restore_member(line);
+    } else if (line.kind == LedgerKind::blank && line.peer.slot == wire::no_slot) {
+      directory_.restore_vacancy(line.peer.machine, line.agent_id);
     }
-    if (line.kind != LedgerKind::start) written_[line.peer.packed()] = {length_, line};
-    ++length_;
   }
-  environment_.host.record(length_++,
-                           {.kind = LedgerKind::start, .agent_id = directory_.self().agent_id});
+  std::vector<LedgerLine> seats;
+  const LedgerLine start{.kind = LedgerKind::start, .agent_id = directory_.self().agent_id};
+  for (const LedgerLine& line : lines_.open(lines, start)) {
+    if (line.peer.machine != directory_.self().id) {
+      restore_member(line);
+      continue;
+    }
+    for (auto [slot, last] = range_of(line); slot <= last; ++slot.value)
+      seats.push_back(part_of(line, {slot, slot}));
+  }
   return seats;
 }
 
@@ -43,20 +42,20 @@ void Ledger::restore_member(const LedgerLine& line) {
   Cause lost = dead || (outlived && !left) ? Cause::peer_died : Cause::none;
   // It was foretold, and its start has not been met.
   if (machine.alias && !left && !dead) lost = Cause::peer_unreachable;
-  if (line.under != machine.id) machine.aliases[line.peer.slot] = line.under;
-  machine.make_member(line.peer.slot) = {.incarnation = line.incarnation,
-                                         .life = line.life,
-                                         .state = left || dead ? line.state : MemberState::present,
-                                         .lost = lost,
-                                         .successor_due = line.successor_due != 0,
-                                         .seniority = line.seniority};
+  if (line.under != machine.id) machine.aliases.assign(range_of(line), line.under);
+  machine.members.fill(range_of(line), {.incarnation = line.incarnation,
+                                        .life = line.life,
+                                        .state = left || dead ? line.state : MemberState::present,
+                                        .lost = lost,
+                                        .successor_due = line.successor_due != 0,
+                                        .seniority = line.seniority});
 }
 
 void Ledger::note_member(const Machine& machine, wire::Slot slot, const Member& member) {
-  if (length_ == 0 || directory_.is_self(machine)) return;
+  if (!lines_.is_open() || directory_.is_self(machine)) return;
   const wire::PeerId peer{machine.id, slot};
-  if (!machine.agent_id.original() || !directory_.is_rank(peer) ||
-      written_.contains(peer.packed()) || !directory_.is_as_presumed(peer, member)) {
+  if (!machine.agent_id.original() || !directory_.is_rank(peer) || lines_.has(peer) ||
+      !directory_.is_as_presumed(peer, member)) {
     write_machine(machine);
     write({.kind = LedgerKind::member,
            .state = member.state,
@@ -70,7 +69,7 @@ void Ledger::note_member(const Machine& machine, wire::Slot slot, const Member& 
 }
 
 void Ledger::note_alias(const Machine& machine, wire::MachineId alias) {
-  if (length_ == 0) return;
+  if (!lines_.is_open()) return;
   if (!directory_.is_self(machine)) write_machine(machine);
   write_machine(directory_[directory_.first_alias_of(machine.id)]);
   write_machine(directory_[alias]);
@@ -78,10 +77,8 @@ void Ledger::note_alias(const Machine& machine, wire::MachineId alias) {
 
 /// The machine's line is the last to change, so that no member outlasts it.
 void Ledger::note_vacancy(const Machine& machine) {
-  if (length_ == 0) return;
-  for (wire::PeerId peer{machine.id}; peer.slot.value < machine.members.size(); ++peer.slot.value) {
-    if (written_.contains(peer.packed())) write({.kind = LedgerKind::blank, .peer = peer});
-  }
+  if (!lines_.is_open()) return;
+  lines_.erase_members_of(machine.id);
   write({.kind = LedgerKind::blank,
          .peer = {machine.id, wire::no_slot},
          .agent_id = machine.agent_id});
@@ -100,7 +97,7 @@ void Ledger::write_machine(const Machine& machine) {
 void Ledger::note_seat(const wire::MemberFrame& seat, std::int32_t process,
                        const std::optional<wire::DeathNoticeFrame>& death_notice,
                        bool stopped_receiving) {
-  if (length_ == 0) return;
+  if (!lines_.is_open()) return;
   const Machine& self = directory_.self();
   write({.kind = LedgerKind::member,
          .state = seat.state,
@@ -115,10 +112,8 @@ void Ledger::note_seat(const wire::MemberFrame& seat, std::int32_t process,
 }
 
 void Ledger::write(const LedgerLine& line) {
-  const auto [entry, first] = written_.try_emplace(line.peer.packed(), Written{length_});
-  if (first) ++length_;
-  if (std::exchange(entry->second.line, line) != line)
-    environment_.host.record(entry->second.number, line);
+  // A successor reads the line of a rank by other rules, so that is never shared.
+  lines_.write(line, {directory_.ranks_on(line.peer.machine)});
 }
 
 }  // namespace orrery::core

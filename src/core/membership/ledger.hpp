@@ -8,17 +8,17 @@
 
 #include "core/environment.hpp"
 #include "core/membership/directory.hpp"
-#include "wire/ledger.hpp"
+#include "core/membership/ledger_lines.hpp"
 
 namespace orrery::core {
 
 class Ledger {
  public:
   Ledger(Environment& environment, Directory& directory)
-      : environment_(environment), directory_(directory) {}
+      : directory_(directory), lines_(std::bind_front(&Host::record, &environment.host)) {}
 
   /// Gives the directory what the earlier agents knew of other machines, and returns the lines on
-  /// this machine's own endpoints. Until then nothing is written.
+  /// this machine's own endpoints, one for each. Until then nothing is written.
   std::vector<wire::LedgerLine> open(std::span<const wire::LedgerLine> lines);
 
   /// Of another machine. An endpoint of this one is left to `note_seat`.
@@ -34,16 +34,8 @@ class Ledger {
   void write_machine(const Machine& machine);
   void write(const wire::LedgerLine& line);
 
-  struct Written {
-    std::size_t number = 0;
-    wire::LedgerLine line;
-  };
-
-  Environment& environment_;
   Directory& directory_;
-  /// By peer. A machine's own line is under `no_slot`.
-  absl::flat_hash_map<std::uint32_t, Written> written_;
-  std::size_t length_ = 0;  ///< 0 until it is open.
+  LedgerLines lines_;
 };
 
 }  // namespace orrery::core

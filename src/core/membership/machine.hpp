@@ -18,42 +18,11 @@
 #include "core/link/unfinished_frame.hpp"
 #include "core/membership/departures.hpp"
 #include "core/membership/failure_list.hpp"
+#include "core/membership/member.hpp"
 #include "core/membership/peer_clock.hpp"
 #include "wire/direct_protocol.hpp"
 
 namespace orrery::core {
-
-/// An endpoint, as last heard of.
-struct Member {
-  Incarnation incarnation;
-  wire::Life life;
-  wire::MemberState state = wire::MemberState::unknown;
-  Cause lost = Cause::none;
-  bool vouched = false;  ///< By its own agent. Until then, all this is presumed from the table.
-  /// It has succeeded a dead incarnation, for which operations may still await the agent's answers.
-  bool follows_death = false;
-  /// It has left, and its slot is being filled again. That successor is lost with the machine.
-  bool successor_due = false;
-  bool failed_for_good = false;  ///< After it left. Only a rejoin of its machine fills the slot.
-  /// The stream still speaks of a predecessor, which has ended, so its messages are refused.
-  bool stream_is_behind = false;
-  /// Its loss has been reported ahead of the stream, which has yet to tell of the end of that life.
-  /// Until then its messages and accesses are refused, as they are from before the loss.
-  bool evicted = false;
-  /// An address has named it under a start that has yet to be met, so it shares no earlier one's
-  /// loss.
-  bool foretold = false;
-  /// It is no rank, and a wildcard or a collective has relied on the news for it instead of a link.
-  bool watched_by_news = false;
-  bool is_done_sending = false;  ///< As wire::MemberState::done_sending says.
-  /// It has left, and so have all its successors up to this one.
-  std::optional<Incarnation> last_leaver;
-  wire::Seniority seniority;  ///< Of a leaver.
-
-  [[nodiscard]] bool can_be_lost() const {
-    return state == wire::MemberState::present && lost == Cause::none && !foretold;
-  }
-};
 
 ///   dormant --> opening --> open
 ///      |         |   ^       |
@@ -222,10 +191,9 @@ struct Alias {
 struct Machine {
   wire::MachineId id;
   wire::AgentId agent_id;
-  std::vector<Member> members;  ///< By slot.
-  std::map<wire::Slot, wire::MachineId>
-      aliases;                 ///< Of the slots that are past their first tenure.
-  std::optional<Alias> alias;  ///< If this record is one.
+  Members members;
+  SlotRuns<wire::MachineId> aliases;  ///< Of the slots that are past their first tenure.
+  std::optional<Alias> alias;         ///< If this record is one.
   Link link;
   Lease lease;
   Gossip gossip;
@@ -244,13 +212,10 @@ struct Machine {
 
   /// The machine in the name of the slot's present tenant.
   [[nodiscard]] wire::MachineId alias_in(wire::Slot slot) const {
-    const auto found = aliases.find(slot);
-    return found != aliases.end() ? found->second : id;
+    const wire::MachineId* found = aliases.find(slot);
+    return found != nullptr ? *found : id;
   }
-  Member& make_member(wire::Slot slot) {
-    if (slot.value >= members.size()) members.resize(slot.value + 1);
-    return members[slot.value];
-  }
+  Member& make_member(wire::Slot slot) { return members.make(slot); }
   /// Only this machine's own errors wait for such a lease, and no news, so it is renewed less
   /// often.
   [[nodiscard]] bool leased_at_leisure() const { return !neighbour && link.is_in_use(); }
@@ -279,7 +244,7 @@ struct Machine {
   /// Whether the failure concerns a member that still counts as present here.
   [[nodiscard]] bool has_yet_to_lose(const wire::Failure& failure) const {
     if (failure.slot.value >= members.size()) return false;
-    const Member& member = members[failure.slot.value];
+    const Member& member = members[failure.slot];
     const Incarnation failed = wire::incarnation_of(agent_id, failure.slot, failure.generation);
     const bool in_later_life =
         static_cast<std::int16_t>(member.life.value - failure.life.value) > 0;
@@ -288,24 +253,23 @@ struct Machine {
   /// Adds the members that are `wanted`.
   template <typename Wanted>
   void collect_members(std::vector<wire::PeerId>& peers, Wanted wanted) const {
-    for (wire::Slot slot; slot.value < members.size(); ++slot.value) {
-      if (std::invoke(wanted, members[slot.value])) peers.push_back({id, slot});
-    }
+    for (const wire::Slot slot : members.slots_where(wanted)) peers.push_back({id, slot});
   }
   /// The first member that is not known to have died or left.
   [[nodiscard]] std::optional<wire::PeerId> live_member() const {
-    for (wire::Slot slot; slot.value < members.size(); ++slot.value) {
-      const wire::MemberState state = members[slot.value].state;
-      if (state == wire::MemberState::present || state == wire::MemberState::stopped)
-        return wire::PeerId{id, slot};
-    }
-    return std::nullopt;
+    std::optional<wire::PeerId> live;
+    members.find_run([&](SlotRange range, const Member& member) {
+      if (member.state == wire::MemberState::present || member.state == wire::MemberState::stopped)
+        live = {id, range.first};
+      return live.has_value();
+    });
+    return live;
   }
   [[nodiscard]] bool has_live_members() const { return live_member().has_value(); }
   [[nodiscard]] bool all_have_left() const {
-    return std::ranges::all_of(members, [](const Member& member) {
-      return (member.state == wire::MemberState::left && !member.successor_due) ||
-             member.state == wire::MemberState::unknown;
+    return !members.any_of([](const Member& member) {
+      return (member.state != wire::MemberState::left || member.successor_due) &&
+             member.state != wire::MemberState::unknown;
     });
   }
 };

@@ -17,7 +17,7 @@ std::optional<wire::FinishFrame> refusal_of(const tl::expected<Endpoint*, Cause>
                                             const Machine& machine,
                                             const wire::EnvelopeFrame& frame) {
   const wire::SequenceNumber sequence{machine.link.received};
-  const Member& source = machine.members[frame.source.value];
+  const Member& source = machine.members[frame.source];
   if (source.stream_is_behind || source.evicted)
     return {{.cause = Cause::peer_died, .sequence = sequence}};
   if (!target) return {{.cause = target.error(), .sequence = sequence}};
@@ -123,7 +123,7 @@ wire::Arrival Receiver::arrival_of(const Machine& machine, const wire::EnvelopeF
           .stamp = Stamp(environment_.host_now()).units(),
           .ticket = {.source = directory_.name_of({machine.id, frame.source}),
                      .sequence = {machine.link.received}},
-          .incarnation = machine.members[frame.source.value].incarnation,
+          .incarnation = machine.members[frame.source].incarnation,
           .tag = frame.tag,
           .immediate = frame.immediate,
           .length = frame.length};

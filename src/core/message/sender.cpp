@@ -177,9 +177,23 @@ Sender::Route& Sender::route_to(wire::MachineId machine) {
 }
 
 Sender::Line& Sender::line_to(Route& route, wire::Slot slot) {
+  if (slot.value >= Route::lasting_lines) return route.later_lines[slot];
   const std::size_t place = slot.value + 1;
   if (place >= route.lines.size()) route.lines.resize(place + 1);
   return route.lines[place];
+}
+
+const Sender::Line* Sender::find_line(const Route& route, wire::Slot slot) {
+  if (slot.value + 1U < route.lines.size()) return &route.lines[slot.value + 1];
+  const auto found = route.later_lines.find(slot);
+  return found != route.later_lines.end() ? &found->second : nullptr;
+}
+
+void Sender::forget_idle_lines() {
+  for (const std::unique_ptr<Route>& route : routes_) {
+    if (route)
+      std::erase_if(route->later_lines, [](auto& entry) { return entry.second.is_idle(); });
+  }
 }
 
 Sender::Line& Sender::line_of(Route& route, const Outgoing& operation) {
@@ -201,7 +215,7 @@ bool Sender::has_room(const Machine& machine, const Route& route, const Outgoing
   const auto stays_behind = [&] {
     const auto* envelope = std::get_if<wire::EnvelopeFrame>(&operation.frame);
     if (envelope == nullptr) return operation.proposal() != Protocol::eager;
-    const Line& line = route.lines[operation.report.peer.slot.value + 1];
+    const Line& line = *find_line(route, operation.report.peer.slot);
     if (line.declined || !with_payload || operation.abandoned) return true;
     if (!operation.automatic) return envelope->proposal != Protocol::eager;
     return route.is_backed_up(environment_.now) || length > unasked_share(directory_.job_size());
@@ -372,7 +386,7 @@ Choice Sender::choose(const Machine& machine, const Route& route, const Outgoing
 
 template <typename Frame>
 void Sender::append(Machine& machine, const Outgoing& operation, Frame frame, ByteView bytes) {
-  frame.life = machine.members[operation.report.peer.slot.value].life;
+  frame.life = machine.members[operation.report.peer.slot].life;
   const ByteSpan payload = machine.link.stream.append(frame);
   prefetch_ahead_of_writer(payload.data(), sizeof(frame) + payload.size());
   copy_bytes(payload.data(), bytes.first(payload.size()));
@@ -404,7 +418,7 @@ void Sender::transmit(Machine& machine, Route& route, Line& line, PoolIndex inde
   } else {
     append_envelope(machine, route, line, index, copy, manner);
   }
-  operation.report.incarnation = machine.members[operation.report.peer.slot.value].incarnation;
+  operation.report.incarnation = machine.members[operation.report.peer.slot].incarnation;
   operation.sequence = {stream.end()};
   operation.window_share = static_cast<std::uint32_t>(stream.end() - start + reply_bytes);
   operation.sent_at = environment_.now;

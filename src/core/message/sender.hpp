@@ -115,6 +115,8 @@ class Sender {
 
   /// Sends what the windows now have room for.
   void flush();
+  /// For each tick.
+  void forget_idle_lines();
   /// The work on held lines is limited in each round.
   void begin_round() { effort_ = {}; }
   [[nodiscard]] bool waits_for_next_round() const {
@@ -233,6 +235,10 @@ class Sender {
                   : HeldLine::Next{waiting.empty() ? no_index : waiting.front()};
     }
     [[nodiscard]] bool is_ready() const { return next().operation != no_index; }
+    [[nodiscard]] bool is_idle() const {
+      return !held && waiting.empty() && under_way.sent == 0 && under_way.undecided == 0 &&
+             !has_turn && !declined;
+    }
   };
 
   /// The small accesses from one endpoint to another that the target has yet to make copies for.
@@ -250,6 +256,7 @@ class Sender {
     static constexpr std::uint64_t least_window_bytes = 80 * kibibyte;
     /// Of a window, what longer payloads leave for envelopes and halos to get past them with.
     static constexpr std::uint64_t reserved_bytes = 16 * kibibyte;
+    static constexpr std::size_t lasting_lines = 256;
 
     /// The share is what may be sent before anything is known of the other machine's port.
     explicit Route(std::uint64_t share)
@@ -264,8 +271,10 @@ class Sender {
     bool narrow;  ///< Whether the job is so large that one small payload may overfill the first
                   ///< window.
     std::deque<Line> lines{1};  ///< One-sided operations first, then messages by slot.
-    FairQueue accesses;         ///< Those behind the one that waits in the first line.
-    LengthTally lengths;        ///< Of the messages in the lines.
+    /// Of the slots past `lasting_lines`, through which a long job goes one after another.
+    std::map<wire::Slot, Line> later_lines;
+    FairQueue accesses;   ///< Those behind the one that waits in the first line.
+    LengthTally lengths;  ///< Of the messages in the lines.
     std::deque<Line*> turns;
     PoolQueue sent;
     absl::flat_hash_map<std::uint64_t, PoolIndex> parked;
@@ -296,6 +305,7 @@ class Sender {
   [[nodiscard]] Duration queueing_in(const Route& route) const;
   [[nodiscard]] bool is_held_back(const Machine& machine, const Outgoing& operation) const;
   static Line& line_to(Route& route, wire::Slot slot);
+  static const Line* find_line(const Route& route, wire::Slot slot);
   static Line& line_of(Route& route, const Outgoing& operation);
   [[nodiscard]] bool has_room(const Machine& machine, const Route& route, const Outgoing& operation,
                               bool with_payload = true) const;

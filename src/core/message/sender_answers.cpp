@@ -309,14 +309,16 @@ void Sender::abort(Machine& machine, Cause cause) {
   const auto windows = std::exchange(route.access_windows, {});
   for (auto [ends, window] : std::map(windows.begin(), windows.end()))
     route.lines.front().waiting.prepend(operations_, window.waiting);
-  for (Line& line : route.lines) {
+  const auto empty_out = [&](Line& line) {
     drop_hold(route, line);
     while (!line.waiting.empty()) {
       const PoolIndex index = line.waiting.pop(operations_);
       if (&line != &route.lines.front()) uncount_waiting(route, operations_[index]);
       remove(index);
     }
-  }
+  };
+  std::ranges::for_each(route.lines, empty_out);
+  for (auto& [slot, line] : route.later_lines) empty_out(line);
   while (!route.accesses.empty()) remove(route.accesses.pop());
   const bool listed = route.listed;
   route = fresh_route(machine.id);

@@ -120,9 +120,8 @@ bool Sender::is_held_back(const Machine& machine, const Outgoing& operation) con
       !std::holds_alternative<wire::EnvelopeFrame>(operation.frame)) {
     return false;
   }
-  const std::deque<Line>& lines = find_route(machine)->lines;
-  const std::size_t place = operation.report.peer.slot.value + 1;
-  return place < lines.size() && lines[place].held && lines[place].waiting.empty();
+  const Line* line = find_line(*find_route(machine), operation.report.peer.slot);
+  return line != nullptr && line->held && line->waiting.empty();
 }
 
 HeldMessage Sender::as_held(PoolIndex index) const {

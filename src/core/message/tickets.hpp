@@ -19,7 +19,7 @@ class Tickets {
     std::optional<std::uint64_t>& key = target.matcher.ticket_key;
     if (!key) key = environment_.host.random();
     const Machine& machine = directory_[source.machine];
-    const Member& member = machine.members[source.slot.value];
+    const Member& member = machine.members[source.slot];
     const std::uint64_t lives =
         std::uint64_t{member.life.value} << 16 | endpoints_.seat_of(target).member.life.value;
     std::uint64_t hash = *key;

@@ -16,7 +16,7 @@ Access needed_for(wire::AccessMode mode) {
 bool has_known_successor(const Endpoint& owner, const Machine& machine, wire::PeerId peer) {
   const auto named = owner.named_successors.find(peer);
   if (named != owner.named_successors.end() && peer.slot.value < machine.members.size() &&
-      wire::is_later(named->second, machine.members[peer.slot.value].incarnation)) {
+      wire::is_later(named->second, machine.members[peer.slot].incarnation)) {
     return true;
   }
   if (owner.knows_later_seat_than(machine.agent_id)) return true;

@@ -232,7 +232,7 @@ void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t 
   if (transfer.confirmation == Confirmation::owed) fetch.confirms = machine.link.connection_mark();
   if (pull.purpose == Pull::Purpose::read) {
     fetch.owner = pull.report.peer.slot;
-    fetch.life = machine.members[fetch.owner.value].life;
+    fetch.life = machine.members[fetch.owner].life;
     fetch.source = pull.key.value;
   }
 

@@ -1,6 +1,7 @@
 #include "team/protocol/sweep.hpp"
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 namespace orrery::team {
@@ -33,6 +34,23 @@ std::size_t delegate(Environment& environment, SweepRequest request, std::span<c
   return count;
 }
 
+/// A relay's machine keeps its links. So the same few serve every sweep that is only slow, and more
+/// are tried for one that a cut holds up.
+std::size_t machines_of_relays(std::size_t retries) {
+  constexpr std::size_t few = 4;
+  constexpr std::size_t retries_with_few = 3;
+  constexpr std::size_t most_doublings = 16;
+  return few << std::min(retries - std::min(retries, retries_with_few), most_doublings);
+}
+
+void keep_first_machines(Host& host, std::vector<Rank>& ranks, std::size_t count) {
+  std::set<int> machines;
+  for (const Rank rank : ranks) machines.insert(host.machine_of(rank));
+  if (machines.size() <= count) return;
+  const int end = *std::next(machines.begin(), static_cast<std::ptrdiff_t>(count));
+  std::erase_if(ranks, [&](Rank rank) { return host.machine_of(rank) >= end; });
+}
+
 int levels_for(std::size_t targets) {
   int levels = 0;
   for (; targets > 0; targets = (targets - 1) / fan_out) ++levels;
@@ -62,6 +80,7 @@ bool Sweep::note_answer(Rank rank) {
 
 void Sweep::tick() {
   if (environment_.now < retry_at_) return;
+  ++retries_;
   interval_ = std::min(2 * interval_, slowest_retry);
   retry_at_ = environment_.now + interval_;
   std::erase_if(missing_, [&](Rank rank) { return has_answered(rank); });
@@ -76,6 +95,7 @@ void Sweep::ask_through_relays() {
   const int own = environment_.host.machine_of(environment_.self.rank);
   std::erase_if(relays, [&](Rank rank) { return environment_.host.machine_of(rank) == own; });
   if (relays.empty()) return;
+  keep_first_machines(environment_.host, relays, machines_of_relays(retries_));
   for (const auto run : runs_of(missing_)) {
     SweepRequest request = request_;
     request.targets.assign(run.begin(), run.end());

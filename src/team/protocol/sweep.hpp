@@ -40,6 +40,7 @@ class Sweep {
   Instant started_;
   Instant retry_at_;
   Duration interval_ = first_retry;
+  std::size_t retries_ = 0;
 };
 
 /// Every other process's part. An entry lives for a few times `relay_wait`, which bounds their

@@ -88,16 +88,55 @@ TEST(LargeJob, ItDoesNotFailForALeaverWhoseMachineGoes) {
   EXPECT_EQ(world.outcome(*wildcard, 8s), Cause::timed_out);
 }
 
-TEST(LargeJob, AnEndpointBeyondTheAnnouncedSlotsIsWatchedThroughALink) {
+/// Opens a further endpoint there, for which the wildcard of `waiter` waits too.
+Process& add_member(Simulated& world, Process& waiter) {
+  Process& member = *world.agent(far).attach(wire::no_slot);
+  const Operation& resolved = waiter.resolve(member);
+  EXPECT_EQ(world.outcome(resolved), Cause::none);
+  waiter.enroll(resolved.report->peer, context);
+  return member;
+}
+
+TEST(LargeJob, HoweverManyHaveLeftTheNextEndpointNeedsNoLinkUntilItDies) {
   auto [world, endpoints, wildcard] = FurtherEndpoints();
-  Process* last = endpoints[far];
-  while (world.agent(0).engine().directory().is_announced(last->id()))
-    last = world.agent(far).attach(wire::no_slot);
-  ASSERT_EQ(world.outcome(endpoints[0]->resolve(*last)), Cause::none);
-  endpoints[0]->enroll(last->id(), context);
+  for (int count = 0; count < 300; ++count)
+    ASSERT_EQ(world.outcome(add_member(world, *endpoints[0]).leave()), Cause::none);
+  Process& last = add_member(world, *endpoints[0]);
   world.run_for(1s);
-  world.kill(*last);
+  EXPECT_EQ(links_of(world.agent(0)), 0);
+  world.kill(last);
   EXPECT_EQ(world.outcome(*wildcard), Cause::peer_died);
+}
+
+/// If they alternate with endpoints that stay, their runs are too many for the notices.
+TEST(LargeJob, NoneOfManyLeaversIsLostWithItsMachine) {
+  for (const bool alternates : {false, true}) {
+    auto [world, endpoints, wildcard] = FurtherEndpoints();
+    std::set<wire::PeerId> staying{world.rank(far).id(), endpoints[far]->id()};
+    for (int count = 0; count < 100; ++count) {
+      ASSERT_EQ(world.outcome(add_member(world, *endpoints[0]).leave()), Cause::none);
+      if (alternates) staying.insert(add_member(world, *endpoints[0]).id());
+    }
+    world.run_for(alternates ? 1s : 0s);
+    EXPECT_EQ(links_of(world.agent(0)), alternates ? 1 : 0);
+    world.crash(far, false);
+    world.run_for(6s);
+    std::set<wire::PeerId> lost;
+    for (const wire::PeerReport& report : endpoints[0]->reports) lost.insert(report.peer);
+    EXPECT_EQ(lost, staying);
+  }
+}
+
+TEST(LargeJob, ALeaverComesToCountAsGoneWithoutALink) {
+  auto [world, endpoints, wildcard] = FurtherEndpoints();
+  const wire::PeerId staying = add_member(world, *endpoints[0]).id();
+  ASSERT_EQ(world.outcome(endpoints[far]->leave()), Cause::none);
+  world.run_for(15s);
+  core::Directory& directory = world.agent(0).engine().directory();
+  EXPECT_EQ(directory.find(endpoints[far]->id())->state, wire::MemberState::left);
+  EXPECT_EQ(directory.find(staying)->state, wire::MemberState::present);
+  EXPECT_EQ(links_of(world.agent(0)), 0);
+  EXPECT_FALSE(wildcard->done());
 }
 
 /// Four times the machines have 18 neighbours each, instead of 14.

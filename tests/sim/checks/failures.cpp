@@ -359,7 +359,7 @@ bool FailureCheck::has_missed_restart_of_later_leaver(Process& process, wire::Pe
                                                       const Process& successor) {
   const auto& members = process.agent().engine().directory()[peer.machine].members;
   if (peer.slot.value >= members.size()) return false;
-  const core::Member& member = members[peer.slot.value];
+  const core::Member& member = members[peer.slot];
   if (member.state != wire::MemberState::left || member.successor_due) return false;
   return any_occupant(process, peer, [&](const Process& leaver) {
     return leaver.failed_after_leaving && member.last_leaver == leaver.incarnation() &&

@@ -406,9 +406,9 @@ void Mischief::populate(Agent& successor, const Agent& predecessor,
     });
   }
   // A real agent sees for itself which of the awaited processes have ended.
-  for (const core::SlotState& seat : successor.engine().endpoints().seats()) {
-    const wire::Slot slot = seat.member.slot;
-    if (seat.awaited && !survivors.contains(slot)) successor.notice_exit({slot});
+  const core::Seats& seats = successor.engine().endpoints().seats();
+  for (const wire::Slot slot : seats.slots_where(&core::SlotState::awaited)) {
+    if (!survivors.contains(slot)) successor.notice_exit({slot});
   }
   // Further endpoints come back in any order, and new ones are opened among them.
   for (const wire::Slot slot : survivors) {

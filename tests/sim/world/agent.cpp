@@ -162,9 +162,8 @@ Process* Agent::occupant(wire::Slot slot) const {
 
 std::set<wire::Slot> Agent::present_slots() const {
   std::set<wire::Slot> slots;
-  for (const core::SlotState& seat : engine_->endpoints().seats()) {
-    if (seat.awaited) slots.insert(seat.member.slot);
-  }
+  for (const wire::Slot slot : engine_->endpoints().seats().slots_where(&core::SlotState::awaited))
+    slots.insert(slot);
   for (const Process* process : sessions_) {
     if (process->present()) slots.insert(process->id().slot);
   }

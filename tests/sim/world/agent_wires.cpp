@@ -219,9 +219,12 @@ std::size_t Agent::read_frames(wire::MachineId machine, ByteView bytes) {
   for (std::size_t offered = 0; offered < bytes.size();) {
     offered = std::min(offered + step, bytes.size());
     taken += engine_->receive(machine, bytes.subspan(taken, offered - taken));
-    for (const core::Member& member : engine_->directory()[machine].members) {
-      if (member.state == wire::MemberState::left) leaves_heard_.insert(member.incarnation);
-    }
+    engine_->directory()[machine].members.for_each_run(
+        [&](core::SlotRange range, const core::Member& member) {
+          if (member.state != wire::MemberState::left) return;
+          for (int index = 0; std::cmp_less(index, range.size()); ++index)
+            leaves_heard_.insert(wire::in_other_slot(member.incarnation, index));
+        });
   }
   return taken;
 }
