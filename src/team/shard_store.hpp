@@ -8,6 +8,7 @@
 #include "base/bytes.hpp"
 #include "orrery/orrery.hpp"
 #include "team/protocol/view.hpp"
+#include "team/shard_memory.hpp"
 
 namespace orrery::team {
 
@@ -17,7 +18,7 @@ struct StoredShard {
     std::uint64_t last = 0;
     std::uint64_t length = 0;
   } header;
-  Allocation memory;
+  ShardMemory memory;
   std::size_t untouched = 0;  ///< How many bytes of memory in reserve have no pages yet.
 
   [[nodiscard]] Label label() const { return {header.step, header.last != 0}; }
@@ -39,7 +40,7 @@ class ShardStore {
     shard->untouched = 0;
     if (shard->memory.bytes().size() >= header.length) return shard;
     shard->memory = {};
-    return allocate_for(header.length).map([&](Allocation memory) {
+    return allocate_for(header.length).map([&](ShardMemory memory) {
       shard->memory = std::move(memory);
       return shard;
     });
@@ -77,16 +78,19 @@ class ShardStore {
       return true;
     }
     if (dropped_.size() >= count) return false;
-    auto memory = allocate_for(length);
+    auto memory = ShardMemory::of_allocator(length);
     if (!memory) return false;
     dropped_.push_back(std::make_shared<StoredShard>(StoredShard{{}, std::move(*memory), length}));
     return true;
   }
 
  private:
-  /// The next checkpoint may be a little longer. Pages that stay untouched cost nothing.
-  static Result<Allocation> allocate_for(std::size_t length) {
-    return Allocation::create(length + length / 4);
+  Result<ShardMemory> allocate_for(std::size_t length) {
+    if (auto memory = ShardMemory::of_allocator(length)) return memory;
+    // None of these is long enough, or it would have been taken.
+    std::erase_if(dropped_, [](const SharedShard& shard) { return shard.use_count() == 1; });
+    if (auto memory = ShardMemory::of_allocator(length)) return memory;
+    return ShardMemory::of_system(length);
   }
 
   /// The smallest that is long enough and not in use, or else any that is not in use.
