@@ -295,6 +295,10 @@ Failure Machine::failure_of(const RankProcess& rank, const Ending& ending) {
                   rank.ended_at};
   const auto departure = agent_.departure_of(rank.slot, rank.rank, failure.at - exit_patience);
   if (departure) failure.at = std::min(failure.at, *departure);
+  // No agent sees a rank of MPICH die, and its peers may abort before it is reaped. They can't have
+  // caused this signal.
+  if (!departure && rank.speaks_pmi && ending.status() == exit_status::of_signal(SIGKILL))
+    failure.at -= exit_patience;
   return failure;
 }
 

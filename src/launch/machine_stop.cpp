@@ -86,7 +86,9 @@ void Machine::stop_for(const Failure& failure) {
   settle_before_stop();
   suspect_ending_agent();
   for (RankProcess& rank : ranks_) {
-    const auto departure = agent_.departure_of(rank.slot, rank.rank, Clock::now() - exit_patience);
+    auto departure = agent_.departure_of(rank.slot, rank.rank, Clock::now() - exit_patience);
+    if (!departure && rank.speaks_pmi && rank.process != 0 && is_ending(rank.process))
+      departure = Clock::now();
     const Duration wait = departure ? *departure + exit_patience - Clock::now() : 0s;
     if (rank.process == 0 || wait <= 0s) {
       end_after_last_words(rank);

@@ -8,6 +8,6 @@
 
 **Also found.** A wrapper that changed the user made MPICH 4 die of `SIGPIPE`, with no word of why. The launcher now says once that it has refused another user's process.
 
-**Left alone.** In 1 of 20 jobs on a busy host, a survivor of MPICH 4 aborted before the killed rank's machine had reaped that rank, and the launcher named the survivor. The job fails either way.
+**Also seen.** In 1 of 20 jobs on a busy host, a survivor of MPICH 4 aborted before the killed rank's machine had reaped that rank, and the launcher named the survivor. That has [a page of its own](mpich-survivor-is-named-for-a-killed-rank.md).
 
 **Test.** `PmixServer.ASecondMpiProcessOfOneRankStopsTheJob` and `PmixPort.AnotherUserCannotAbortTheJob`.
