@@ -6,7 +6,8 @@
 
 **Cause.** Under a program's lock only the side file keeps the members apart, and between machines that is in the file's folder.
 
-**Still open.** A lock on the whole file leaves no byte of it to lock, and no other place is known to be shared. Passing would turn the wait into torn reads. A lock by messages would need a server
-at one member that answers while it computes, and that was not built.
+**Fix.** A handle for writing then tries rank 0's working folder, and its home folder. One serves if every member finds the new file there under its random name, and sees a lock of rank 0's on it. The shared pointer then works too. [Where neither serves](mpi-atomic-write-waits-where-no-folder-can-be-written.md), the wait remains.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** A few more collectives in such an opening, and a hidden file in that folder, which stays if the last member is killed.
+
+**Test.** The case of this name.

@@ -127,12 +127,13 @@ int prepare(ompio_file_t* state) {
   return OMPI_SUCCESS;
 }
 
-int open(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*hints*/,
+int open(MPI_Comm comm, const char* /*name*/, int mode, opal_info_t* /*hints*/,
          ompio_file_t* state) {
   auto pointer = std::make_unique<SharedPointer>(comm);
   io::drop_needless_locks(*state);
   const bool needs_locks = (state->f_flags & OMPIO_LOCK_NEVER) == 0;
-  if (const int error = pointer->open(state->f_comm, state->f_fullfilename, needs_locks))
+  if (const int error = pointer->open(state->f_comm, state->f_fullfilename, needs_locks,
+                                      (mode & MPI_MODE_RDONLY) == 0))
     return error;
   state->f_sharedfp_data = pointer.release();
   return OMPI_SUCCESS;

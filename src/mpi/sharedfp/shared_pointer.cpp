@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <climits>
 #include <cstdlib>
 #include <filesystem>
 #include <utility>
@@ -20,12 +21,14 @@ constexpr ssize_t length = sizeof(MPI_Offset);
 /// The system fills in the end, so that no other handle of any job has the same name.
 constexpr std::string_view pattern = "/.orrery-pointer-XXXXXX";
 
+constexpr off_t place_of_roots_sign = length + 1;
+
 /// Each member that has the side file open shares a lock on the byte after those that a change
 /// locks.
-short sign(int descriptor, int command, short type) {
+short sign(int descriptor, int command, short type, off_t place = length) {
   struct flock request {};
   request.l_type = type;
-  request.l_start = length;
+  request.l_start = place;
   request.l_len = 1;
   return ::fcntl(descriptor, command, &request) == 0 ? request.l_type : short{F_UNLCK};
 }
@@ -42,11 +45,46 @@ SharedPointer::~SharedPointer() {
   close();
 }
 
-int SharedPointer::open(MPI_Comm members, const std::string& file, bool needs_locks) {
+/// A file that is only read leaves no trace outside its own folder.
+int SharedPointer::open(MPI_Comm members, const std::string& file, bool needs_locks, bool writes) {
+  const mca_coll_base_comm_coll_t& calls = *members->c_coll;
   const char* local_folder = ompi_process_info.job_session_dir;
-  const bool mapped =
-      local_folder != nullptr && !ompi_group_have_remote_peers(members->c_local_group);
-  std::string path = mapped ? local_folder : file.substr(0, file.rfind('/'));
+  if (local_folder != nullptr && !ompi_group_have_remote_peers(members->c_local_group))
+    return open_in(local_folder, true, members, needs_locks);
+  int error = open_in(file.substr(0, file.rfind('/')), false, members, needs_locks);
+  std::error_code unknown;
+  const char* home = std::getenv("HOME");
+  for (const std::string& spare : {std::filesystem::current_path(unknown).string(),
+                                   std::string(home != nullptr ? home : "")}) {
+    if (error != OMPI_SUCCESS || exists()) break;
+    std::array<char, PATH_MAX> folder{};
+    if (writes) spare.copy(folder.data(), folder.size() - 1);
+    error = calls.coll_bcast(folder.data(), folder.size(), MPI_CHAR, 0, members,
+                             calls.coll_bcast_module);
+    if (error == OMPI_SUCCESS && folder[0] == '/')
+      error = open_in(folder.data(), false, members, needs_locks);
+    // The members' locks there must meet, which the choice of the data's folder doesn't vouch for.
+    if (error == OMPI_SUCCESS && exists()) error = close_unless_locks_meet(members);
+  }
+  return error;
+}
+
+/// Each must see a lock that only the root has.
+int SharedPointer::close_unless_locks_meet(MPI_Comm members) {
+  const mca_coll_base_comm_coll_t& calls = *members->c_coll;
+  const bool is_root = ompi_comm_rank(members) == 0;
+  if (is_root) sign(descriptor_, F_OFD_SETLK, F_RDLCK, place_of_roots_sign);
+  int error = calls.coll_barrier(members, calls.coll_barrier_module);
+  if (error != OMPI_SUCCESS) return error;
+  int meet =
+      is_root || sign(descriptor_, F_OFD_GETLK, F_WRLCK, place_of_roots_sign) != F_UNLCK ? 1 : 0;
+  error = calls.coll_allreduce(MPI_IN_PLACE, &meet, 1, MPI_INT, MPI_MIN, members,
+                               calls.coll_allreduce_module);
+  if (meet == 0) close();
+  return error;
+}
+
+int SharedPointer::open_in(std::string path, bool mapped, MPI_Comm members, bool needs_locks) {
   const std::size_t start_of_name = path.size();
   path += pattern;
   const bool is_root = ompi_comm_rank(members) == 0;

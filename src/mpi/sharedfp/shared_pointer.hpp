@@ -22,8 +22,8 @@ struct SideFile {
 };
 
 /// It is kept in a side file with a new name. The members map that if they are on one machine, and
-/// keep no descriptor. Otherwise it is in the file's folder, and each use takes a lock. Callers
-/// keep their threads apart.
+/// keep no descriptor. Otherwise it is in the file's folder, or else in the root's working or home
+/// folder, and each use takes a lock. Callers keep their threads apart.
 class SharedPointer {
  public:
   /// A lost rank's lock counts as a loss reported on that communicator.
@@ -34,7 +34,7 @@ class SharedPointer {
 
   /// This is collective, and fails only if a message does. The file needs locks where Open MPI
   /// takes them for each access, as on NFS.
-  int open(MPI_Comm members, const std::string& file, bool needs_locks);
+  int open(MPI_Comm members, const std::string& file, bool needs_locks, bool writes);
 
   /// Not if any member has no side file, as in a folder that can only be read. Each use then fails.
   [[nodiscard]] bool exists() const { return descriptor_ >= 0 || mapping_ != nullptr; }
@@ -70,6 +70,8 @@ class SharedPointer {
     MPI_Offset users = 0;
   };
 
+  int open_in(std::string path, bool mapped, MPI_Comm members, bool needs_locks);
+  int close_unless_locks_meet(MPI_Comm members);
   void create(std::string& path);
   void adopt(int descriptor, const std::string& path);
   bool map();
