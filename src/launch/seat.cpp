@@ -69,7 +69,7 @@ Outcome<std::pair<bootstrap::AgentPost, wire::AgentId>> open_post(const JobPlan&
 /// A post in the other family of the meeting's name, if this host has a route there.
 std::optional<bootstrap::AgentPost> open_alternative(const JobPlan& plan, wire::MachineId machine,
                                                      const wire::NetworkAddress& reachable) {
-  if (plan.listen || plan.hosts_meeting()) return std::nullopt;
+  if (plan.listen || bootstrap::is_wildcard(reachable)) return std::nullopt;
   for (const wire::NetworkAddress& contact : plan.contacts) {
     if (os::is_ipv4(contact) == os::is_ipv4(reachable)) continue;
     auto opened = os::dial(contact)

@@ -6,6 +6,6 @@
 
 **Cause.** The fix of meeting-by-name-never-fills-over-ipv6 covers only a name that means loopback on machine 0. For any other, open_meeting_point in src/launch/acceptor.cpp listens at the first address alone.
 
-**Fix.** The meeting listens at each of the name's addresses that the host has. That alone let the machines meet, but their ranks then lost each other, as machine 0's agent had only the IPv6 address. So with both families it listens at all addresses, and the table has the one by which the others came. A third machine that has both had [a bug of its own](machine-without-ipv6-loses-a-peer-that-has-both.md).
+**Fix.** The meeting listens at each of the name's addresses that the host has. That alone let the machines meet, but their ranks then lost each other, as machine 0's agent had only the IPv6 address. Listening at all addresses cured that, but [opened the agent to every network](../security/meeting-by-name-opens-an-agent-to-every-network.md). A third machine that has both had [a bug of its own](machine-without-ipv6-loses-a-peer-that-has-both.md).
 
 **Test.** The case of this name, which now runs a collective too.
