@@ -320,6 +320,9 @@ class Engine final : LinkObserver {
   [[nodiscard]] bool is_awaited(const Machine& machine) override;
   [[nodiscard]] bool is_used_in_silence(const Machine& machine) override;
   void replies_outlast_a_stop(const Machine& machine) override;
+  [[nodiscard]] bool has_frames_to_void(const Machine& machine) const override {
+    return sender_.has_frames_to_void(machine);
+  }
   [[nodiscard]] bool bytes_outlast_a_stop(const Machine& machine) const override;
   void links_lost(std::span<Machine* const> machines, Cause cause) override;
   void link_restored(Machine& machine) override { peer_failures_.restore(machine); }

@@ -25,6 +25,12 @@ struct Hello {
   /// How many of the hearer's endpoints the speaker has evicted while out of touch. It has failed
   /// all that it sent them past `acknowledged`. Their Slots come first on a control connection.
   std::uint64_t evicted = 0;
+  /// The speaker has so many bytes of the frame at `received`, which began to come in that
+  /// connection. They count unless the hearer has voided frames in a later one.
+  std::uint32_t kept = 0;
+  std::uint32_t kept_since = 0;
+  std::uint32_t voided_in = 0;  ///< The last connection before which it had frames to void.
+  std::uint32_t unused = 0;
 };
 
 /// Only `control`, `bulk` and `direct` use more than the purpose.

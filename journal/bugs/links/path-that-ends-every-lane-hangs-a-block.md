@@ -7,6 +7,9 @@
 **Cause.** Heartbeats pass and each new connection carries bytes, so no lease ends. `Puller::watch_lanes` counts those bytes as progress eight times, and then waits for `longest_lane_stall`, which is 15 s.
 Even that limit is not reached, as any slice that lands ends the stall, however short it is. Under a debugger, 16 slices landed in 175 ticks, amid 4,123 interruptions. Their lengths were not recorded. And a stall grows only at ticks that find a slice on a lane, which 72 of them did.
 
-**Fix.** None was written. It takes a rule for how little progress counts as a cut, which must spare links that are merely slow. Or the block could go through the control stream, as it does for want of descriptors.
+**Fix.** From the third connection in a row that ends within half a second with no slice landed, each halves the slices, as damage does. 4 MB then arrived in 1.1 s with resets after 400 KB, in 1.3 to 2.4 s after 100 KB, and in about 2 s after 20 KB. With resets after 5 KB it took 4.3 s once, and over 7 s once.
+Doing so for connections of any age failed `LanesThatAllDieHalfWayEndInAnError`: where the path drops instead of resetting, each short slice took a stall of its own, and the error after 15 s became a crawl.
 
-**Test.** The case of this name, which is marked as open. It holds if nothing is reset.
+**Cost.** Shorter slices for a while after three quick resets in a row.
+
+**Test.** The case of this name.

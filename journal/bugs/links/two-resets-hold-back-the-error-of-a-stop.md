@@ -6,6 +6,8 @@
 
 **Cause.** By reading: from the third connection on, UnfinishedFrame keeps the frame's start, and the hello resumes behind its header. So Stream::amend_unsent refuses, and Sender::void_frames_after_stop can't void the frame.
 
-**Fix.** None has been tried. It came with [the fix for noisy links](noisy-link-is-given-up-for-a-long-frame.md), which stays, as that false loss took only one fault.
+**Fix.** A hello gives the kept part apart from the frame's start, with the connection in which it came. It also names the last connection before which its speaker had frames to void. Both ends forget a part that is older. A flag for the present connection alone would not do: if the answering hello were lost, the old header would be joined to the rest of a frame whose send had failed. The error now came after 4.5 s.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** A hello has 16 more bytes.
+
+**Test.** The case of this name.

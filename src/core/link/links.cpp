@@ -186,8 +186,11 @@ wire::Greeting Links::greeting_for(const Machine& machine, wire::Purpose purpose
                     .connection = link.connection_number,
                     .epoch_start = link.stream.epoch_start(),
                     .acknowledged = link.stream.acknowledged(),
-                    .received = link.resumes_at(),
-                    .evicted = link.evictions.count()}};
+                    .received = link.received,
+                    .evicted = link.evictions.count(),
+                    .kept = static_cast<std::uint32_t>(link.unfinished.size()),
+                    .kept_since = link.unfinished.kept_since(),
+                    .voided_in = link.voided_in}};
 }
 
 Machine* Links::caller_of(const wire::Greeting& greeting) {
@@ -215,7 +218,7 @@ Machine* Links::accept(const wire::Greeting& greeting) {
   if (hello.epoch > link.epoch) give_up(*machine, hello.epoch);
   open(*machine);
   disconnect(*machine);
-  link.connection_number = hello.connection;
+  number_connection(*machine, hello.connection);
   return resume(*machine, hello) ? machine : nullptr;
 }
 
@@ -253,12 +256,17 @@ void Links::give_turns() {
   }
 }
 
+void Links::number_connection(Machine& machine, std::uint32_t number) {
+  machine.link.connection_number = number;
+  if (observer_.has_frames_to_void(machine)) machine.link.voided_in = number;
+}
+
 void Links::connect(Machine& machine) {
   if (!dials(machine)) return observer_.link_needs_ping(machine);
   machine.link.connection = ConnectionState::dialling;
   machine.link.stall.dialled_at = machine.link.stall.length;
   machine.link.dialled_at = environment_.now;
-  ++machine.link.connection_number;
+  number_connection(machine, machine.link.connection_number + 1);
   environment_.network.dial(machine.id, machine.agent_id.address,
                             greeting_for(machine, wire::Purpose::control), has_long_link(machine));
 }
@@ -282,7 +290,8 @@ bool Links::exchange_evictions(Machine& machine) {
 
 bool Links::resume(Machine& machine, const wire::Hello& hello) {
   Link& link = machine.link;
-  if (!link.stream.rewind(hello.received)) {
+  if (link.unfinished.kept_since() < hello.voided_in) link.unfinished.take();
+  if (!link.stream.rewind(hello.received + (hello.kept_since < link.voided_in ? 0 : hello.kept))) {
     give_up(machine);
     return false;
   }

@@ -48,6 +48,8 @@ class LinkObserver {
   /// Transfers that have failed for a stop at either end no longer wait for what they have fetched
   /// through the control stream.
   virtual void replies_outlast_a_stop(const Machine& machine) = 0;
+  /// Whether such a transfer has a frame that the next connection would void.
+  [[nodiscard]] virtual bool has_frames_to_void(const Machine& machine) const = 0;
   /// Whether such a transfer still has a slice on a lane, or a frame in the control stream.
   [[nodiscard]] virtual bool bytes_outlast_a_stop(const Machine& machine) const = 0;
 };
@@ -154,6 +156,7 @@ class Links {
   /// Lets some of the deferred links send. It is called once in each tick.
   void give_turns();
   /// Dials a machine that has no connection, or asks it to dial.
+  void number_connection(Machine& machine, std::uint32_t number);
   void connect(Machine& machine);
   /// Ends the connection or the dial. The epoch goes on.
   void disconnect(Machine& machine);

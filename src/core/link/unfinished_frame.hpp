@@ -3,6 +3,7 @@
 // A new connection usually repeats a frame from its first byte, which lets its sender void it after
 // a stop. But where damage or resets end every connection early, a long frame would never arrive.
 // So from the third try on, what has come is kept, and the next hello asks only for the rest.
+// A sender that has frames to void says so in its hello, and then both ends go back to the start.
 #pragma once
 
 #include <utility>
@@ -23,6 +24,7 @@ class UnfinishedFrame {
   }
 
   [[nodiscard]] std::size_t size() const { return kept_.size(); }
+  [[nodiscard]] std::uint32_t kept_since() const { return connection_; }
   ByteQueue take() { return std::exchange(kept_, {}); }
   void put_back(ByteQueue longer_start) { kept_ = std::move(longer_start); }
 

@@ -99,6 +99,7 @@ struct Link {
   std::uint8_t prompt_redials_left = 0;
   std::uint32_t epoch = 0;
   std::uint32_t connection_number = 0;
+  std::uint32_t voided_in = 0;  ///< As in the hello.
   std::uint64_t received = 0;
   std::uint64_t reported = 0;  ///< How much of that has been acknowledged.
   UnfinishedFrame unfinished;  ///< It follows `received`.

@@ -151,6 +151,7 @@ class Sender {
   /// For a new connection that has sent nothing yet: ends the operations that have failed for a
   /// stop and have not arrived, and sees to it that they never take effect.
   void void_frames_after_stop(Machine& machine);
+  [[nodiscard]] bool has_frames_to_void(const Machine& machine) const;
   /// No answer will come for anything sent to this machine.
   void abort(Machine& machine, Cause cause);
 

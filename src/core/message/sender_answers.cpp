@@ -284,6 +284,12 @@ void Sender::forsake_reads_after_stop(const Machine& machine) {
   }
 }
 
+bool Sender::has_frames_to_void(const Machine& machine) const {
+  return std::ranges::any_of(by_machine_.of(machine.id), [&](PoolIndex index) {
+    return operations_[index].stage == Stage::sent && operations_[index].voidable;
+  });
+}
+
 /// A stop dooms all that its rank has sent or been sent, so no later message passes a void one.
 void Sender::void_frames_after_stop(Machine& machine) {
   const Route* route = find_route(machine);

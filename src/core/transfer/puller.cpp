@@ -169,7 +169,10 @@ void Puller::landed(Machine& machine, wire::SliceId slice, Cause cause, bool sou
                     environment_.now);
   }
   route.end_stall();
-  if (found->second.range.length > IngressScheduler::probe_bytes) ++machine.link.slices_landed;
+  if (found->second.range.length > IngressScheduler::probe_bytes) {
+    ++machine.link.slices_landed;
+    route.fruitless_connections = 0;
+  }
   if (!directory_.is_self(machine)) links_.reply(machine, wire::SliceAckFrame{.slice = slice});
   if (!source_registered) transfers_[found->second.transfer].all_registered = false;
   settle(route, slice, cause);
@@ -232,6 +235,12 @@ void Puller::interrupt(Machine& machine) {
   if (found == routes_.end()) return;
   Route& route = found->second;
   route.progress.start_over();
+  // A path that resets each connection after so many bytes passes only short slices, as noise does.
+  // One that drops them instead would take a stall for each slice, and is given up.
+  const bool was_brief = environment_.now - machine.link.connected_at < Stall::first_redial / 2;
+  if (route.on_lanes > 0 && was_brief &&
+      ++route.fruitless_connections >= most_fruitless_connections)
+    IngressScheduler::damaged(route.source);
   strand_slices(machine);
   std::erase_if(route.slices, [&](const auto& entry) {
     const auto& [id, slice] = entry;

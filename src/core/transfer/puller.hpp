@@ -80,6 +80,7 @@ class Puller final : CopyClient {
   /// The bulk lanes are gone, so their slices will be asked for again.
   void interrupt(Machine& machine);
   void note_damage(wire::MachineId machine) {
+    route_from(machine).fruitless_connections = 0;
     IngressScheduler::damaged(route_from(machine).source);
   }
   /// Comes just before `abort`, if the source's loss is announced first. A rank of its machine in
@@ -237,8 +238,12 @@ class Puller final : CopyClient {
     /// The oldest transfer on the lanes when the stall began. Its end or refusal ends the stall.
     std::optional<PoolIndex> awaited;
     ByteProgress progress;
+    /// Those in a row that have ended soon, with slices on their lanes, and no damage or landing.
+    int fruitless_connections = 0;
     bool listed = false;
   };
+
+  static constexpr int most_fruitless_connections = 3;
 
   Route& route_from(wire::MachineId machine);
   [[nodiscard]] bool keeps_a_drop_waiting(const Route& route) const;
