@@ -105,6 +105,7 @@ void Hub::hear(Member& member, Message message) {
   if (message.kind == ready && member.local && plan_.options.on_failure != FailurePolicy::stop) {
     member.link->outlast_any_silence([this] { break_fences(); });
   }
+  if (message.kind == name) member.link->send(names_.answer(message));
   if (message.kind == team_news) hear_of_team(member, message.as_team_news());
   if (message.kind == absent_from_mpi && !std::exchange(mpi_lacks_a_rank_, true))
     broadcast(message);

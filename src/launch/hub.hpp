@@ -11,6 +11,7 @@
 
 #include "launch/acceptor.hpp"
 #include "launch/link.hpp"
+#include "launch/mpi/names.hpp"
 
 namespace orrery::launch {
 
@@ -100,6 +101,7 @@ class Hub {
   bool fences_broken_ = false;
   bool mpi_lacks_a_rank_ = false;
   std::map<std::string, int> suspects_;  ///< The first process for each explanation.
+  NameTable names_;
   wire::TeamFate team_fate_{};
   std::optional<Failure> first_failure_;
   std::optional<Failure> cause_of_stop_;  ///< The first of the failures that stop the job.

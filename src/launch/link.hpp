@@ -32,6 +32,7 @@ struct Message {
     lost_at_last_work,  ///< From the hub: its link to this MachineId has ended in that state.
     /// To the hub: what may be an MPI singleton, with its process's id as the status.
     suspected_singleton,
+    name,  ///< To the hub, a NameRequest. From it, the NameAnswer.
   };
 
   Kind kind{};
@@ -66,8 +67,9 @@ Frame encode(const Message& message);
 /// its process is slow to wake.
 void stamp_arrivals(const Descriptor& socket);
 
-/// The queue of frames needs no limit, as each machine has at most one fence under way, and each
-/// rank fails for good only once. A link must live for as long as its loop runs.
+/// The queue of frames needs no limit, as each machine has at most one fence under way, a request
+/// about a name has a thread that waits for it, and each rank fails for good only once. A link must
+/// live for as long as its loop runs.
 class Link {
  public:
   /// A longer message ends the link.

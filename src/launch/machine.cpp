@@ -99,8 +99,12 @@ Outcome<> Machine::start_mpi_servers() {
   };
   const auto abort = [this](const Failure& failure) { fail(failure); };
   const auto connected = std::bind_front(&Machine::on_mpi_beginning, this);
-  return mpi_.emplace(loop_, plan_, seat_.table, place_.id, ServerHost{fence, abort, connected})
-      .start(place_.cores);
+  const auto ask_for_name = [this](const NameRequest& request, NameListener listener) {
+    tell_hub(name_requests_.begin(request, std::move(listener)));
+    if (!seat_.hub || hub_is_gone_) name_requests_.give_up();
+  };
+  const ServerHost host{fence, abort, connected, ask_for_name};
+  return mpi_.emplace(loop_, plan_, seat_.table, place_.id, host).start(place_.cores);
 }
 
 /// Once a rank has called MPI_Init, whatever else it runs is its own business.
@@ -227,6 +231,8 @@ void Machine::on_message(std::optional<Message> message) {
     mpi_->finish_fence(std::move(message->body));
   } else if (message->kind == fence_broken && mpi_ && !stopping) {
     mpi_->finish_fence(std::nullopt);
+  } else if (message->kind == name) {
+    name_requests_.finish(*message);
   } else if (message->kind == absent_from_mpi && !stopping) {
     why_mpi_cannot_begin_ = message->as_failure().reason;
     check_mpi_can_begin();
@@ -245,6 +251,7 @@ void Machine::lose_hub() {
   if (state_ == State::stopping) return;
   hub_is_gone_ = true;
   if (mpi_) mpi_->finish_fence(std::nullopt);
+  name_requests_.give_up();
   if (stops_at_failure() && !verdict_.hub_has_decided()) fail({.reason = "machine 0 is gone"});
 }
 

@@ -186,6 +186,7 @@ class Machine {
   bool link_has_ended_ = !seat_.hub;
   bool hub_is_replaced_ = false;
   bool knows_of_rejoin_ = false;
+  NameRequests name_requests_;
   std::optional<MpiServers> mpi_;
   SingletonWatcher watcher_;  ///< Until `singletons_` takes it over.
   std::optional<SingletonWatch> singletons_;

@@ -1,11 +1,14 @@
-# A name can't be published under the launcher
+# A name could not be published under the launcher
 
-**How it shows.** `MPI_Publish_name`, `MPI_Lookup_name` and `MPI_Unpublish_name` return an error on both paths, and Open MPI says why. They work under `mpirun`.
+**How it showed.** `MPI_Publish_name`, `MPI_Lookup_name` and `MPI_Unpublish_name` returned an error on both paths, and with MPICH. They work under `mpirun`.
 
 **Found by.** A tester of the clients and connectors.
 
-**Cause.** The launcher's PMIx server has no upcalls to publish and look up names.
+**Cause.** The launcher's PMIx server had no upcalls to publish and look up names, and its PMI server refused them.
 
-**Why it is open.** It takes a name service across the job's machines, which would be a new feature, and none was built. The names are meant for `MPI_Comm_connect`, which is refused too.
+**Fix.** The hub keeps the job's names, and both servers ask it over their machine's link. A copy on each machine was not built: a look-up that follows a barrier must find the name, so publishing would have to wait for every machine.
+MPI leaves it open what a second publishing does. Here it replaces the port, so that a rank which was started again can publish again.
 
-**Test.** `tests/cases/mpi-publish-name-fails`, which is marked as open.
+**Cost.** One more kind of message between launchers. The calls need machine 0's launcher, and fail once that is gone.
+
+**Test.** The case of this name, on two machines, with both transports and with MPICH.

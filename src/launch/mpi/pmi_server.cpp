@@ -43,8 +43,11 @@ class PmiServer::Request {
     for (std::string word; words >> word;) {
       const std::size_t equals = word.find('=');
       if (equals != std::string::npos) fields_[word.substr(0, equals)] = word.substr(equals + 1);
+      has_only_fields_ &= equals != std::string::npos;
     }
   }
+
+  [[nodiscard]] bool has_only_fields() const { return has_only_fields_; }
 
   /// Empty if the request has no such field.
   [[nodiscard]] std::string text(const std::string& key) const {
@@ -62,6 +65,7 @@ class PmiServer::Request {
 
  private:
   std::map<std::string, std::string> fields_;
+  bool has_only_fields_ = true;
 };
 
 /// Each block, "(FIRST,MACHINES,RANKS)", is a run of machines that have equally many ranks.
@@ -107,7 +111,8 @@ void PmiServer::introduce(Rank rank, const std::string& address,
 }
 
 void PmiServer::serve(Descriptor socket) {
-  clients_.remove_if([](const Client& client) { return !client.socket; });
+  clients_.remove_if(
+      [](const Client& client) { return !client.socket && client.open_questions == 0; });
   Client& client = clients_.emplace_back(Client{.socket = std::move(socket)});
   loop_.watch(client.socket, [this, &client] { read_from(client); });
 }
@@ -173,10 +178,10 @@ Outcome<std::string> PmiServer::answer(Client& client, const Request& request) {
     host_.abort(aborted_by(ranks_[client.slot->value], request.number("exitcode")));
     return "";
   }
-  if (command == "publish_name" || command == "unpublish_name" || command == "lookup_name") {
-    return fmt::format("cmd={}_result rc=1 msg=orrery_run_has_no_name_service\n",
-                       command.substr(0, command.find('_')));
-  }
+  using enum NameRequest::Action;
+  if (command == "publish_name") return ask_for_name(client, publish, request);
+  if (command == "lookup_name") return ask_for_name(client, look_up, request);
+  if (command == "unpublish_name") return ask_for_name(client, unpublish, request);
   return failure("made the PMI request '{}', which the launcher doesn't serve", command);
 }
 
@@ -213,6 +218,26 @@ std::string PmiServer::get(const Request& request) const {
   const auto entry = store_.find(request.text("key"));
   if (entry == store_.end()) return "cmd=get_result rc=1 msg=key_not_found value=unknown\n";
   return fmt::format("cmd=get_result rc=0 msg=success value={}\n", entry->second);
+}
+
+std::string PmiServer::ask_for_name(Client& client, NameRequest::Action action,
+                                    const Request& request) {
+  const std::string command = request.text("cmd");
+  const std::string start = fmt::format("cmd={}_result", command.substr(0, command.find('_')));
+  // A blank in a name or port ends its field, and MPICH sends the rest all the same.
+  if (!request.has_only_fields()) return start + " rc=1 msg=name_or_port_has_a_blank\n";
+  const auto pass_on = [this, &client, start](const NameAnswer& heard) {
+    constexpr std::array by_result{"rc=0 msg=success", "rc=1 msg=service_not_found",
+                                   "rc=1 msg=too_many_names", "rc=1 msg=machine_0_is_gone"};
+    --client.open_questions;
+    if (!client.socket) return;
+    const std::string port = heard.port.empty() ? "" : " port=" + heard.port;
+    reply(client, fmt::format("{}{} {}\n", start, port,
+                              by_result.at(static_cast<std::size_t>(heard.result))));
+  };
+  ++client.open_questions;
+  host_.ask_for_name({action, request.text("service"), request.text("port")}, pass_on);
+  return "";
 }
 
 void PmiServer::enter_barrier(Client& client) {

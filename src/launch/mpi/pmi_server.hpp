@@ -49,6 +49,7 @@ class PmiServer {
     std::string input;               ///< What has arrived of the next request.
     std::optional<wire::Slot> slot;  ///< Set from its greeting until it finalizes.
     bool in_barrier = false;
+    std::size_t open_questions = 0;  ///< About names. It stays in the list for their answers.
   };
   class Request;
 
@@ -58,6 +59,7 @@ class PmiServer {
   Outcome<std::string> greet(Client& client, const Request& request);
   Outcome<std::string> put(const Request& request);
   [[nodiscard]] std::string get(const Request& request) const;
+  std::string ask_for_name(Client& client, NameRequest::Action action, const Request& request);
   void enter_barrier(Client& client);
   void refuse_barrier(Client& client);
   void reply(Client& client, std::string_view text);

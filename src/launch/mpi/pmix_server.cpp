@@ -7,6 +7,7 @@
 #include "bootstrap/listen_address.hpp"
 #include "launch/mpi/host_topology.hpp"
 #include "launch/mpi/locality.hpp"
+#include "launch/mpi/pmix_names.hpp"
 #include "launch/printer.hpp"
 
 namespace orrery::launch {
@@ -144,6 +145,37 @@ struct PmixServer::Upcalls {
     });
     return PMIX_SUCCESS;
   }
+
+  static pmix_status_t ask_for_name(const std::optional<NameRequest>& request,
+                                    const NameListener& listener) {
+    if (!request) return PMIX_ERR_NOT_SUPPORTED;
+    running_server->loop_.post([=] { running_server->host_.ask_for_name(*request, listener); });
+    return PMIX_SUCCESS;
+  }
+
+  static pmix_status_t publish(const pmix_proc_t* /*rank*/, const pmix_info_t* items,
+                               std::size_t count, pmix_op_cbfunc_t answer, void* context) {
+    return ask_for_name(name_request_of(NameRequest::Action::publish, nullptr, {items, count}),
+                        [=](const NameAnswer& heard) { answer(pmix_status_of(heard), context); });
+  }
+
+  static pmix_status_t unpublish(const pmix_proc_t* /*rank*/, char** keys, const pmix_info_t* items,
+                                 std::size_t count, pmix_op_cbfunc_t answer, void* context) {
+    return ask_for_name(name_request_of(NameRequest::Action::unpublish, keys, {items, count}),
+                        [=](const NameAnswer& heard) { answer(pmix_status_of(heard), context); });
+  }
+
+  static pmix_status_t look_up(const pmix_proc_t* rank, char** keys, const pmix_info_t* items,
+                               std::size_t count, pmix_lookup_cbfunc_t answer, void* context) {
+    const auto request = name_request_of(NameRequest::Action::look_up, keys, {items, count});
+    return ask_for_name(request, [=, asker = *rank](const NameAnswer& heard) {
+      const pmix_status_t status = pmix_status_of(heard);
+      if (status != PMIX_SUCCESS) return answer(status, nullptr, 0, context);
+      pmix_pdata_t found{.proc = asker, .value = text_value(heard.port.c_str())};
+      request->name.copy(found.key, PMIX_MAX_KEYLEN);
+      answer(status, &found, 1, context);
+    });
+  }
 };
 
 PmixServer::PmixServer(EventLoop& loop, const wire::JobTable& table, const Secret& secret,
@@ -161,6 +193,9 @@ Outcome<> PmixServer::start(wire::MachineId machine, const MachineCores& cores,
                                       .client_finalized = Upcalls::note<false>,
                                       .abort = Upcalls::abort,
                                       .fence_nb = Upcalls::fence,
+                                      .publish = Upcalls::publish,
+                                      .lookup = Upcalls::look_up,
+                                      .unpublish = Upcalls::unpublish,
                                       .log = Upcalls::log};
   const auto hosts = name_hosts(table_.machines.size(), machine, simulated);
   if (simulated && hosts.size() > 1) try_to_rename_host(hosts[machine.value]);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "launch/job_plan.hpp"
+#include "launch/mpi/names.hpp"
 
 namespace orrery::launch {
 
@@ -19,6 +20,8 @@ struct ServerHost {
   std::function<void(const Failure&)> abort;
   /// A rank has connected, as MPI_Init does and Orrery's own library doesn't.
   std::function<void(MpiProtocol, Rank)> connected;
+  /// The listener is called once, perhaps within this call, unless the job is being stopped.
+  std::function<void(const NameRequest&, NameListener)> ask_for_name;
 };
 
 /// The failure of a rank that has called MPI_Abort. A job that is cut short never ends with 0.
