@@ -225,7 +225,7 @@ void Matcher::list_set_aside(absl::FunctionRef<void(wire::PeerId, std::size_t)> 
 void Matcher::start_deferred(Cause miss) {
   const auto begin = [&]<typename Command>(const Command& command) {
     if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) {
-      start(command, miss);
+      if (!start(command, miss)) return false;
     } else {
       start(command);
     }
@@ -233,12 +233,15 @@ void Matcher::start_deferred(Cause miss) {
       const auto cancel = deferred_requests_.extract(command.request.value).mapped();
       if (cancel) start(*cancel);
     }
+    return true;
   };
   for (; !deferred_.empty(); deferred_.pop_front()) {
-    const Deferred& next = deferred_.front();
+    Deferred& next = deferred_.front();
     // Once the endpoint has stopped receiving, nothing that the agent could say matters.
     if (arrivals_.is_receiving() && (is_amid_news_ || next.echo > echoes_heard_)) return;
-    std::visit(begin, next.command);
+    if (std::visit(begin, next.command)) continue;
+    next.echo = echo_awaited_;
+    return;
   }
 }
 
@@ -261,6 +264,10 @@ bool Matcher::start(const wire::ReceiveCommand& command, std::optional<Cause> mi
     arrivals_.hand_over(receive, queues, queues.unexpected, found);
   } else if (const auto obstacle = obstacle_to_waiting(queues, receive)) {
     output_.fail(command.request, obstacle->cause, obstacle->peer);
+  } else if (news_.ask_about_leave(queues, receive)) {
+    // While it is deferred, neither a miss nor a cancel can end it before the answer.
+    echo_awaited_ = ask_for_echo();
+    return false;
   } else if (const bool may_have_left = watch_sources(command); command.waits != 0) {
     begin_to_wait(queues, receive);
   } else if (miss == Cause::no_message && searcher_.is_searching()) {

@@ -130,7 +130,7 @@ class Matcher {
   bool is_amid_news_ = true;
   std::uint64_t echoes_asked_ = 0;
   std::uint64_t echoes_heard_ = 0;
-  std::uint64_t echo_awaited_ = 0;  ///< That of the last acknowledgement.
+  std::uint64_t echo_awaited_ = 0;  ///< That of the last acknowledgement or question.
   reserve::Deque<Deferred> deferred_;
   /// The requests among those, each with the cancel that is to follow its start.
   reserve::HashMap<std::uint32_t, std::optional<wire::CancelCommand>> deferred_requests_;

@@ -192,23 +192,35 @@ std::optional<Obstacle> PeerNews::neglected_sender(ContextQueues& queues,
 
 void PeerNews::fail_hopeless_receives(ContextQueues& queues) {
   fail_receives(queues, [&](const PostedReceive& receive) {
-    return receive.pattern.any_source() ? loss_of_member(queues.context, receive.order)
-                                        : obstacle_of_source(receive);
+    if (receive.pattern.any_source()) return loss_of_member(queues.context, receive.order);
+    ask_about_leave(queues, receive);
+    return obstacle_of_source(receive);
   });
 }
 
 std::optional<Obstacle> PeerNews::obstacle_of_source(const PostedReceive& receive) {
+  const wire::StandingNotice& standing = parts_.peers[receive.pattern.source].standing;
+  if (standing.obstacle == Cause::none ||
+      (standing.is_done_sending != 0 &&
+       parts_.searcher.may_bring_message(standing.machine, receive))) {
+    return std::nullopt;
+  }
+  return Obstacle{standing.obstacle, standing.peer};
+}
+
+bool PeerNews::ask_about_leave(ContextQueues& queues, const PostedReceive& receive) {
+  if (parts_.peers.done_sending().empty() || receive.pattern.any_source()) return false;
   Peer& source = parts_.peers[receive.pattern.source];
   const wire::StandingNotice& standing = source.standing;
-  if (standing.is_done_sending != 0) [[unlikely]] {
-    if (parts_.searcher.may_bring_message(standing.machine, receive)) return std::nullopt;
-    if (standing.obstacle == Cause::none && standing.is_withheld == 0 &&
-        !std::exchange(source.has_asked_about_leave, true)) {
-      parts_.output.submit(wire::WatchCommand{.is_in_vain = 1, .peer = standing.peer});
-    }
+  if (standing.is_done_sending == 0 || standing.obstacle != Cause::none ||
+      standing.is_withheld != 0 || source.has_asked_about_leave ||
+      parts_.searcher.may_bring_message(standing.machine, receive) ||
+      queues.spares(receive.pattern)) {
+    return false;
   }
-  if (standing.obstacle == Cause::none) return std::nullopt;
-  return Obstacle{standing.obstacle, standing.peer};
+  source.has_asked_about_leave = true;
+  parts_.output.submit(wire::WatchCommand{.is_in_vain = 1, .peer = standing.peer});
+  return true;
 }
 
 void PeerNews::note_progress_of_search(wire::MachineId machine) {

@@ -20,7 +20,8 @@ class PeerNews {
 
   /// Whether the notice calls for `MatcherHost::seal`.
   static bool seals(const wire::StandingNotice& notice) {
-    return notice.quarantine != Cause::none || notice.obstacle != Cause::none;
+    return notice.quarantine != Cause::none || notice.obstacle != Cause::none ||
+           notice.is_done_sending != 0;
   }
   void apply(wire::StandingNotice notice);
   void apply(const wire::DiscardNotice& notice);
@@ -41,6 +42,9 @@ class PeerNews {
   std::optional<Obstacle> neglected_sender(ContextQueues& queues, const PostedReceive& receive);
   /// Why a receive that names its source, and has found no message, can't wait for one.
   std::optional<Obstacle> obstacle_of_source(const PostedReceive& receive);
+  /// True if it has just told the agent that such a receive waits for a leaver in vain. The answer
+  /// rules out that peer's loss, so the receive should be there to give it to the application.
+  bool ask_about_leave(ContextQueues& queues, const PostedReceive& receive);
   /// The machine may have nothing left for the receives that name its leavers. `settle` follows.
   void note_progress_of_search(wire::MachineId machine);
   /// Fails the waiting receives that can't match any more, or that a loss must fail.

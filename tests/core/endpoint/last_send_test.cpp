@@ -55,6 +55,15 @@ TEST_P(LastSend, ADeathIsALossToAPeerThatHasNotHadPeerLeft) {
   EXPECT_EQ(world.outcome(peer.receive(leaver.id(), {})), Cause::peer_died);
 }
 
+TEST_P(LastSend, NoCancelPassesTheNewsThatItsReceiveHasAskedFor) {
+  world.talk(leaver, peer);
+  begin_leave();
+  world.run_for(1s);
+  Operation& receive = peer.receive(leaver.id(), {});
+  peer.cancel(receive);
+  EXPECT_EQ(world.outcome(receive), Cause::peer_left);
+}
+
 INSTANTIATE_TEST_SUITE_P(Leaving, LastSend, testing::Values(1, 2));
 
 TEST(LastSendAtTheCap, FailsOnlyTheReceivesForWhichNothingIsHeldBack) {
