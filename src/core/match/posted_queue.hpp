@@ -20,13 +20,15 @@ struct PostedReceive {
 
 /// An arrival costs at most one hash lookup for each shape that came into use before its match was
 /// posted, whatever the number of receives. A receive is indexed only once a message has passed it
-/// by, so messages that come in the order of their receives cost no hashing at all.
+/// by, so messages that come in the order of their receives cost no hashing at all. The
+/// exception is a very deep queue, where one message or one loss would have to index them all.
 class PostedQueue {
  public:
   PoolIndex push(const PostedReceive& receive) {
     const PoolIndex index = receives_.add(receive);
     unindexed_.append(index);
     if (oldest_unlisted_ == no_index) oldest_unlisted_ = index;
+    if (size() - indexed_ > most_unindexed) index_oldest();
     return index;
   }
   /// The oldest receive that accepts such a message, or `no_index`.
@@ -92,6 +94,9 @@ class PostedQueue {
   [[nodiscard]] std::size_t size() const { return receives_.size(); }
 
  private:
+  /// Indexing so many takes some milliseconds.
+  static constexpr std::size_t most_unindexed = std::size_t{1} << 17;
+
   template <typename Visit>
   void for_each_hash(wire::PeerId source, Tag tag, Visit visit) const {
     constexpr std::size_t most_shapes = 4;
