@@ -68,6 +68,34 @@ TEST_F(Tasks, FinishWhileTheApplicationMakesNoCall) {
   EXPECT_EQ(relay.releases, 1);
 }
 
+/// Once it is cancelled, it takes 5 ms to end.
+class Slow final : public Task {
+ public:
+  static inline thread_local int endings = 0;
+
+  void name_buffers(absl::FunctionRef<void(ByteView)> /*visit*/) const override {}
+  void advance() override {
+    if (!is_cancelled()) return;
+    std::this_thread::sleep_for(5ms);
+    ++endings;
+    finish({.cause = Cause::cancelled});
+  }
+  void released() override {}
+};
+
+TEST_F(Tasks, ATestTakesOnlyAFewOfManyLongSteps) {
+  Request idle = job().world().receive(Rank{0}, Tag{2}, Bytes{});
+  std::array<Slow, 64> tasks;
+  std::vector<Request> requests;
+  for (Slow& task : tasks) {
+    requests.push_back(
+        Handles::request(Handles::state(idle)->session->start(task, {Operation::receive})));
+  }
+  for (Request& request : requests) request.cancel();
+  EXPECT_FALSE(idle.test());
+  EXPECT_LE(Slow::endings, 6);
+}
+
 TEST_F(Tasks, StepsNeverWaitForAChangeOfMembers) {
   const Group group = job().world().subgroup(Context{1}, std::array{Rank{0}}).value();
   GroupState& state = Handles::group_state(group);

@@ -7,6 +7,12 @@ Beside a scatter whose root copied its own block of 200 MB, one took 70 ms. Besi
 
 **Cause.** The progress thread both matches messages and advances collectives, and it matches nothing during a step. Any other thread of the rank that is in the library still does.
 
-**Still open.** Long copies could be cut into steps with a look at the ring between them. An operator can't be interrupted, so it would need a thread of its own, and each step would then cost a further hand-over. Neither was tried.
+The same held for many short steps: a thread took up to 256 due tasks before it looked at its own business, and one `test` was seen to take 87 ms.
 
-**Test.** The case of this name, which is expected to fail.
+**Fix.** The progress thread hands a task that may take long to a `StepThread`, which advances it just as a thread of the application would. Those are the collectives with the application's operator, or with a buffer of 16 MB.
+The message of the case then takes 2 ms, beside an operator of 3 s. Cutting long copies into steps would have done nothing for an operator. The watchdog can't match in its place, as it must never wait for a page.
+Any thread also stops taking further tasks after about 1 ms, and leaves them to the progress thread.
+
+**Cost.** One more thread for an endpoint that leaves such a collective alone, and two wake-ups for each of its steps. If the system refuses the thread, messages wait as before. A call of the application that finds such a step due still takes it.
+
+**Test.** The case of this name, and `Tasks.ATestTakesOnlyAFewOfManyLongSteps`.

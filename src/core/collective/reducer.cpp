@@ -119,7 +119,7 @@ std::optional<Reducer> built_in(Element element, Reduction reduction) {
 std::optional<Reducer> Reducer::of(const Operator& combine) {
   if (!combine.is_built_in) {
     if (combine.function == nullptr || combine.width == 0) return std::nullopt;
-    const std::uint8_t code = combine.commutative ? 0xff : 0xfe;
+    const std::uint8_t code = applications_code + (combine.commutative ? 1 : 0);
     return Reducer{combine.function, combine.state, combine.width, code};
   }
   std::optional<Reducer> reducer = built_in(combine.element, combine.reduction);

@@ -13,6 +13,10 @@ struct Reducer {
   /// operator of the application lacks its function or width.
   static std::optional<Reducer> of(const Operator& combine);
 
+  /// The application's operators have this code, or the next if they commute.
+  static constexpr std::uint8_t applications_code = 0xfe;
+  [[nodiscard]] bool is_applications() const { return code >= applications_code; }
+
   Operator::Function function = nullptr;
   void* state = nullptr;
   std::size_t width = 1;

@@ -42,7 +42,11 @@ void Arrivals::arrive_unusual(const wire::Arrival& arrival, ByteView payload) {
   if (arrival.repeats == 0) parts_.searcher.finish_cancels_before(arrival);
   const bool is_quarantined = parts_.peers.is_quarantined(source);
   if (is_quarantined) parts_.searcher.note_bypass(queues, source, arrival.tag);
-  if (!is_quarantined && !queues.is_stalled() && meet_receive(queues, arrival, payload)) return;
+  if (!is_quarantined && !queues.is_stalled()) {
+    const bool is_taken = meet_receive(queues, arrival, payload);
+    if (arrival.is_pick != 0) parts_.searcher.note_pick(arrival, is_taken);
+    if (is_taken) return;
+  }
 
   if (arrival.is_pick != 0) {
     decide(arrival, false);

@@ -186,6 +186,12 @@ bool Matcher::has_message_for(const wire::ReceiveCommand& command) {
          contexts_[command.context].has_message_for(as_posted(command, 0).pattern);
 }
 
+bool Matcher::has_yet_to_hear_for(wire::RequestId receive) {
+  const WaitingReceives::Position position = receives_.find(receive);
+  return position.queues == nullptr || position.queues->stall ||
+         searcher_.is_searching_for(position.receive());
+}
+
 void Matcher::list_messages(std::size_t most, Instant now,
                             absl::FunctionRef<void(const wire::Pending&)> visit) const {
   const auto has_messages = [](const ContextQueues& queues) { return !queues.unexpected.empty(); };

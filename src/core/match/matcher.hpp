@@ -77,6 +77,8 @@ class Matcher {
   void resume_notices() { deliveries_.set_has_notices(true); }
   /// Whether a message is here that the receive accepts.
   bool has_message_for(const wire::ReceiveCommand& command);
+  /// False once an unfinished receive has been offered all that was held back at its post, in vain.
+  bool has_yet_to_hear_for(wire::RequestId receive);
   [[nodiscard]] bool is_receiving() const { return arrivals_.is_receiving(); }
 
   /// Visits about `most` of the oldest messages that wait for a receive. Their slots are not set.

@@ -9,6 +9,8 @@ using Position = WaitingReceives::Position;
 constexpr std::size_t pending_cancel_limit = 256;
 /// This is half a second. A machine that has not looked by then may be paused or cut off.
 constexpr std::uint32_t ticks_for_a_cancel = 10;
+/// A turn keeps the other machines' messages waiting, so it takes this many lost picks in a row.
+constexpr std::uint32_t losses_for_a_turn = 3;
 
 /// A list may get twice as long as a new one would be, so that renewing it costs no more than that.
 constexpr bool is_mostly_stale(std::uint64_t length, std::size_t waiting) {
@@ -61,6 +63,10 @@ void Searcher::apply(const wire::SearchNotice& notice) {
     searches_.erase(found);
     if (searches_.empty()) in_order_ = reserve::Vector<Entry>();
   }
+  if (turn_ && turn_->machine == notice.machine &&
+      (notice.event == end || search.answered > turn_->order)) {
+    end_turn();
+  }
   finish_cancels([&](const Entry&, Position position) {
     return search_awaited_by(position.receive()) == nullptr;
   });
@@ -73,7 +79,45 @@ void Searcher::look_for(const PostedReceive& receive) {
     });
   }
   in_order_.push_back({.request = receive.request, .order = receive.order});
+  if (turn_ && !receive.pattern.any_source()) end_turn();
+  if (!turn_ && receive.pattern.any_source()) give_turn_if_owed(receive);
   for (auto& [machine, search] : searches_for(receive.pattern)) tell(machine, search);
+}
+
+void Searcher::note_pick(const wire::Arrival& pick, bool is_taken) {
+  const auto found = searches_.find(peers_[pick.ticket.source].standing.machine);
+  if (found == searches_.end()) return;
+  Search& search = found->second;
+  search.lost_picks = is_taken ? 0 : search.lost_picks + 1;
+  search.last_lost = {pick.context, pick.ticket.source, pick.tag};
+  if (is_taken) search.ticks_for_turn = 1;
+}
+
+void Searcher::give_turn_if_owed(const PostedReceive& wildcard) {
+  if (searches_.size() < 2) return;
+  const Context context = receives_.find(wildcard.request).queues->context;
+  const auto losses = [&](const auto& entry) -> std::uint32_t {
+    const Search& search = entry.second;
+    const wire::Sighting& lost = search.last_lost;
+    const bool is_accepted =
+        lost.context == context && wildcard.pattern.accepts(lost.source, lost.tag);
+    return is_accepted && !search.is_overdue ? search.lost_picks : 0;
+  };
+  const auto worst_off = std::ranges::max_element(searches_, {}, losses);
+  if (losses(*worst_off) < losses_for_a_turn) return;
+  auto& [machine, search] = *worst_off;
+  search.lost_picks = 0;
+  turn_ = {machine, wildcard.order, search.ticks_for_turn};
+  ask_for_tick();
+}
+
+void Searcher::end_turn() {
+  turn_.reset();
+  for (auto& [machine, search] : searches_) tell(machine, search);
+}
+
+void Searcher::ask_for_tick() {
+  if (!std::exchange(awaits_tick_, true)) output_.submit(wire::EchoCommand{.at_tick = 1});
 }
 
 bool Searcher::covers(wire::PeerId source, const PostedReceive& receive) {
@@ -131,7 +175,8 @@ void Searcher::cancel(Position position, Cause cause) {
       cancels_.size() >= (is_probe ? 2 : 1) * pending_cancel_limit)
     return receives_.fail(position, cause);
   cancels_.push_back({.request = receive.request, .cause = cause, .order = receive.order});
-  if (!std::exchange(awaits_tick_, true)) output_.submit(wire::EchoCommand{.at_tick = 1});
+  if (turn_) end_turn();
+  ask_for_tick();
 }
 
 /// Nobody polls for a part of a collective.
@@ -153,8 +198,13 @@ void Searcher::tick() {
     }
     return true;
   });
-  awaits_tick_ = !cancels_.empty();
-  if (awaits_tick_) output_.submit(wire::EchoCommand{.at_tick = 1});
+  if (turn_ && --turn_->ticks_left == 0) {
+    std::uint32_t& ticks = searches_.at(turn_->machine).ticks_for_turn;
+    ticks = std::min(2 * ticks, ticks_for_a_cancel);
+    end_turn();
+  }
+  awaits_tick_ = false;
+  if (!cancels_.empty() || turn_) ask_for_tick();
 }
 
 void Searcher::close() {
@@ -210,6 +260,7 @@ std::optional<wire::SearchFrame> Searcher::next_frame(wire::MachineId machine, S
   }
   for (auto next = std::ranges::lower_bound(in_order_, search.next_order, {}, &Entry::order);
        next != in_order_.end(); ++next) {
+    if (turn_ && turn_->machine != machine && next->order >= turn_->order) break;
     search.next_order = next->order + 1;
     const Position position = receives_.find(next->request, next->order);
     if (position.queues == nullptr) continue;

@@ -14,10 +14,14 @@
 // or a loop of short probes would never find what is held back. It keeps its place, so it needs no
 // rule of its own for the order. One that is dropped does so as a probe, since nobody would see
 // what it took.
+//
+// The nearest machine's pick would win every wildcard. So one whose picks keep coming too late gets
+// a turn: the other machines hear of the next such wildcard only once that one has answered.
 #pragma once
 
 #include "core/match/peer_table.hpp"
 #include "core/match/waiting_receives.hpp"
+#include "wire/sighting.hpp"
 
 namespace orrery::core {
 
@@ -31,6 +35,12 @@ class Searcher {
   [[nodiscard]] bool is_searching(wire::MachineId machine) const {
     return searches_.contains(machine);
   }
+  /// Whether a machine that is not overdue has yet to look for the receive.
+  bool is_searching_for(const PostedReceive& receive) {
+    return search_awaited_by(receive) != nullptr;
+  }
+  /// For each pick that has been offered to the receives.
+  void note_pick(const wire::Arrival& pick, bool is_taken);
   /// For each receive that begins to wait while there is a search.
   void look_for(const PostedReceive& receive);
   /// Whether the receive may take a pick of that source, which has passed other messages.
@@ -62,7 +72,7 @@ class Searcher {
     if (has_cancels()) finish_cancels_accepting(arrival);
   }
   [[nodiscard]] bool has_cancels() const { return !cancels_.empty(); }
-  /// The agent's tick has come, which a cancel has asked for.
+  /// The agent's tick has come, which a cancel or a turn has asked for.
   void tick();
   /// No receive will be posted any more.
   void close();
@@ -84,6 +94,9 @@ class Searcher {
     std::uint64_t exhausted = 0;  ///< The same in a series that is still trusted.
     reserve::Set<wire::Slot> shunned;
     bool is_overdue = false;  ///< A cancel has waited for it in vain, and no pass has come since.
+    std::uint32_t lost_picks = 0;  ///< Since its last turn, or the last that was taken.
+    wire::Sighting last_lost;
+    std::uint32_t ticks_for_turn = 1;  ///< It doubles while its turns prove too short.
 
     void distrust() {
       covers = exhausted = 0;
@@ -97,6 +110,15 @@ class Searcher {
     std::uint64_t order = 0;
   };
 
+  struct Turn {
+    wire::MachineId machine;
+    std::uint64_t order = 0;  ///< No other machine is told of this receive, or of later ones.
+    std::uint32_t ticks_left = 0;
+  };
+
+  void give_turn_if_owed(const PostedReceive& wildcard);
+  void end_turn();
+  void ask_for_tick();
   static bool leaves_to_stall(WaitingReceives::Position position, Cause cause);
   void begin(const wire::SearchNotice& notice);
   static void begin_series(Search& search);
@@ -118,6 +140,7 @@ class Searcher {
   /// While there is a search: the waiting receives in their order, and some that have ended.
   reserve::Vector<Entry> in_order_;
   reserve::Vector<Entry> cancels_;  ///< Their receives may have ended otherwise.
+  std::optional<Turn> turn_;
   bool awaits_tick_ = false;
 };
 

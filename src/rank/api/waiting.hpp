@@ -14,9 +14,12 @@ inline bool wait_for(RequestState& state, const Deadline& deadline,
                      std::optional<Deadline>& prolonged) {
   Session& session = *state.session;
   if (session.wait(state, deadline)) return true;
-  if (!session.take_sighting(state, deadline)) return state.finished();
+  if (deadline.immediate() || !session.awaits_sighted(state)) return state.finished();
   if (!prolonged) prolonged.emplace(Session::patience_after_sighting);
-  return session.wait(state, *prolonged);
+  session.wait_until([&] { return state.finished() || !session.awaits_sighted(state); },
+                     *prolonged);
+  session.forget_sighting(state);
+  return state.finished();
 }
 
 inline bool wait_for(RequestState& state, const Deadline& deadline) {
@@ -55,13 +58,18 @@ Result<std::size_t> wait_for_any(std::span<Handle> handles, StateOf state_of,
   };
   // A thread can sleep on one session only, so it looks at the others between short naps.
   const Duration nap = one_session ? Session::longest_nap : 200us;
-  if (!session->wait_until(any_finished, deadline, nap)) {
-    bool lingers = false;
+  const auto awaits_sighted = [](RequestState* state) {
+    return state != nullptr && state->session->awaits_sighted(*state);
+  };
+  const auto lingers = [&] { return std::ranges::any_of(handles, awaits_sighted, state_of); };
+  if (!session->wait_until(any_finished, deadline, nap) && !deadline.immediate() && lingers()) {
+    session->wait_until([&] { return any_finished() || !lingers(); },
+                        Deadline(Session::patience_after_sighting), nap);
+    // A request that has just finished lingers no more.
+    if (found == handles.end()) found = std::ranges::find_if(handles, finished, state_of);
     for (const Handle& handle : handles) {
-      RequestState* state = state_of(handle);
-      if (state != nullptr && state->session->take_sighting(*state, deadline)) lingers = true;
+      if (RequestState* state = state_of(handle)) state->session->forget_sighting(*state);
     }
-    if (lingers) session->wait_until(any_finished, Deadline(Session::patience_after_sighting), nap);
   }
   if (found == handles.end()) return error(Operation::wait, Cause::timed_out);
   return found - handles.begin();

@@ -66,6 +66,13 @@ void Collective::name_buffers(absl::FunctionRef<void(ByteView)> visit) const {
   for (const Parcel& parcel : invocation_.outgoing) visit(parcel.data);
 }
 
+/// Beside the application's operator, the longest step copies the member's own block.
+bool Collective::may_take_long() const {
+  constexpr std::size_t long_bytes = 16 * mebibyte;
+  return invocation_.reducer.is_applications() ||
+         std::max(invocation_.input.size(), invocation_.output.size()) >= long_bytes;
+}
+
 /// The group may end with this, and then destroys all that it has kept.
 void Collective::released() {
   const std::shared_ptr<GroupState> group = std::move(group_holder_);

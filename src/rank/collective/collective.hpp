@@ -47,6 +47,7 @@ class Collective final : public CollectiveQueue::Entry, private collective::Parc
   void prepare(const Invocation& invocation);
   void name_buffers(absl::FunctionRef<void(ByteView)> visit) const override;
   void advance() override;
+  [[nodiscard]] bool may_take_long() const override;
   Task* make_way() override { return group_.queue().remove(*this); }
   bool has_news() override { return memory_.segment()->has_news(); }
   void ask_to_be_woken() override { memory_.segment()->ask_to_be_woken(); }

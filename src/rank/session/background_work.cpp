@@ -45,7 +45,7 @@ Duration BackgroundWork::tend_tasks(Lock& held) {
     tasks_.wake_idle(slice);
     ticks_owed_ = std::min(ticks_owed_ - slice, tasks_.idle_count());
   }
-  progress_.advance_due_tasks(held);
+  progress_.advance_due_tasks(held, &step_thread_);
   const Duration interval = ticks_owed_ > 0 ? pause : task_tick;
   if (ticks) next_task_tick_ = Clock::now() + interval;
   return interval;

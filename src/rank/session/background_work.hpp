@@ -1,6 +1,7 @@
 // What the progress thread does each time that it wakes, and when it has to wake next.
 #pragma once
 
+#include "rank/session/step_thread.hpp"
 #include "rank/session/waits.hpp"
 
 namespace orrery::rank {
@@ -13,10 +14,13 @@ class BackgroundWork {
         reports_(parts.reports),
         tasks_(parts.tasks),
         progress_(progress),
-        waits_(waits) {}
+        waits_(waits),
+        step_thread_(parts, progress) {}
 
   /// For the progress thread, without the lock. Returns how long that may sleep.
   Duration run(bool was_called);
+  /// Once that thread has ended. No task is advanced in the background afterwards.
+  void stop() { step_thread_.stop(); }
   /// Under the lock.
   void note_started_task() { has_started_task_ = true; }
 
@@ -35,6 +39,7 @@ class BackgroundWork {
   TaskQueue& tasks_;
   ProgressEngine& progress_;
   const Waits& waits_;
+  StepThread step_thread_;
   bool has_started_task_ = false;  ///< Since the last run.
   std::size_t ticks_owed_ = 0;
   Instant next_task_tick_;

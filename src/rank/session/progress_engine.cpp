@@ -1,6 +1,7 @@
 #include "rank/session/progress_engine.hpp"
 
 #include "rank/session/progress_thread.hpp"
+#include "rank/session/step_thread.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -103,15 +104,20 @@ void ProgressEngine::advance(Lock& held, Task& task) {
   sink_.take_ending(finished->request, finished->ending);
 }
 
-void ProgressEngine::advance_due_tasks(Lock& held) {
+void ProgressEngine::advance_due_tasks(Lock& held, StepThread* step_thread) {
   tasks_.poll();
   if (!tasks_.has_due() || tasks_.is_advancing()) return;
-  for (std::size_t count = 0; count < task_batch; ++count) {
+  Instant end;
+  for (std::size_t count = 0; count < task_batch && tasks_.has_due(); ++count) {
+    // Most calls find one task, and need no clock.
+    if (count == 1) end = Clock::now() + task_batch_time;
+    if (count > 1 && Clock::now() >= end) break;
     Task* task = tasks_.take_due();
     if (task == nullptr) break;
     // The task has waited, so its next sends begin a new burst.
     end_burst();
-    advance(held, *task);
+    if (step_thread == nullptr || !task->may_take_long() || !step_thread->try_to_take(held, *task))
+      advance(held, *task);
   }
   delegate_due_tasks();
 }

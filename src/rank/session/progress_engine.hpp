@@ -8,6 +8,8 @@
 
 namespace orrery::rank {
 
+class StepThread;
+
 /// What a session shares with the classes that work for it.
 struct SessionParts {
   ipc::Channel& channel;
@@ -35,6 +37,8 @@ class ProgressEngine {
   static constexpr Duration transfer_tick = 1ms;
   /// A thread advances no more tasks than this before it looks at its own business again.
   static constexpr std::size_t task_batch = 256;
+  /// Nor does it begin a further one after this long.
+  static constexpr Duration task_batch_time = 1ms;
 
   ProgressEngine(const SessionParts& parts, TaskSink& sink)
       : channel_(parts.channel),
@@ -86,7 +90,8 @@ class ProgressEngine {
   Duration prepare_sockets_for(Duration nap, bool is_loan);
 
   void advance(Lock& held, Task& task);
-  void advance_due_tasks(Lock& held);
+  /// Those that may take long go to `step_thread`, if there is one.
+  void advance_due_tasks(Lock& held, StepThread* step_thread = nullptr);
   /// For a thread that may have made a task due, and can't advance it.
   void delegate_due_tasks();
   /// For a leave, after which no thread of the library is left to do it.

@@ -11,8 +11,6 @@ Instant ProgressThread::next_tick(Instant now) {
 }
 
 Outcome<> ProgressThread::start(std::function<Duration(bool)> work) {
-  // A task may run a reduction operator of the application's.
-  constexpr std::size_t stack_bytes = mebibyte;
   const auto body = [this, work = std::move(work)] {
     ask_for_short_time_slices(copying_time_slice);
     bool was_called = false;

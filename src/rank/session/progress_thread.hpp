@@ -10,6 +10,9 @@ namespace orrery::rank {
 /// calls it. A slow page can keep it for any time, which is why it is not the watchdog.
 class ProgressThread {
  public:
+  /// A task may run a reduction operator of the application's.
+  static constexpr std::size_t stack_bytes = mebibyte;
+
   /// About one tick of the pair rings from now. All ranks of a host get the same times, so that a
   /// step which waits for the slowest of them is interrupted once, and not once for each.
   static Instant next_tick(Instant now);

@@ -86,6 +86,10 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
     }
     return is_starved();
   }
+  /// As the Matcher's.
+  [[nodiscard]] bool has_yet_to_hear_for(wire::RequestId receive) {
+    return matcher_ && matcher_->has_yet_to_hear_for(receive);
+  }
   /// While memory is short, only a receive that can free some is let in, or a look at its message.
   bool has_memory_for(const wire::ReceiveCommand& command) {
     return (!still_starves() && !reserve::is_low()) || has_message_for(command);

@@ -84,6 +84,7 @@ Session::Session(bootstrap::Placement placement, Arena& arena, SendPool send_poo
 Session::~Session() {
   watchdog_.stop();
   progress_thread_.stop();
+  background_.stop();
   world_->release();
 }
 
@@ -234,6 +235,7 @@ Result<> Session::leave() {
   Result<> left = say_farewell(Clock::now() - called_at, !flushed);
   watchdog_.stop();
   progress_thread_.stop();
+  background_.stop();
 
   GroupLog::Queues freed_without_the_lock;
   Lock held(lock_);

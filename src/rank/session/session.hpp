@@ -182,9 +182,10 @@ class Session final : ReportSink, TaskSink {
   bool wait(RequestState& request, const Deadline& deadline = Deadline(forever)) {
     return wait_until([&] { return request.finished(); }, deadline);
   }
-  /// Whether a wait that has timed out should go on, as the receive's message is known to be held
-  /// back at the cap on envelopes. True only once.
-  bool take_sighting(RequestState& request, const Deadline& missed);
+  /// Whether a wait that has timed out should go on, as the receive's message has been seen held
+  /// back at the cap on envelopes, and may still be on its way.
+  bool awaits_sighted(RequestState& request);
+  void forget_sighting(RequestState& request);
   /// Changes whenever a request may have finished.
   [[nodiscard]] std::uint64_t news() const { return progress_.news(); }
 

@@ -89,10 +89,14 @@ void Session::take_completion(const wire::CompletionReport& report) {
   finish(request, cause);
 }
 
-bool Session::take_sighting(RequestState& request, const Deadline& missed) {
-  if (missed.immediate()) return false;
+bool Session::awaits_sighted(RequestState& request) {
   const Lock held(lock_);
-  return sightings_.take(request.id);
+  return sightings_.has(request.id) && reports_.has_yet_to_hear_for(request.id);
+}
+
+void Session::forget_sighting(RequestState& request) {
+  const Lock held(lock_);
+  sightings_.forget(request.id);
 }
 
 void Session::take_peer_report(const wire::PeerReport& report) {
@@ -132,7 +136,7 @@ void Session::finish(RequestState& request, Cause cause) {
   packed_.end(request.id, cause, attachment_.couriers);
   holds_.end(request.id);
   reports_.status().note_gone(request.id);
-  if (!sightings_.empty()) sightings_.take(request.id);
+  if (!sightings_.empty()) sightings_.forget(request.id);
   if (request.members != nullptr) std::exchange(request.members, nullptr)->release();
   give_back(request.copy);
   request.pending.store(false, std::memory_order_release);

@@ -1,8 +1,8 @@
 // The messages that dropped receives have seen past the cap on envelopes.
 //
 // Such a message takes a round trip to come, so a loop of receives that are dropped sooner would
-// never get it. The next receive that accepts it is therefore waited for a little longer. That is
-// all that a sighting does, so one that is stale costs only time.
+// never get it. The next receive that accepts it is therefore waited for until the machines
+// have looked for it. That is all that a sighting does, so one that is stale costs a round trip.
 #pragma once
 
 #include <algorithm>
@@ -39,10 +39,14 @@ class Sightings {
     if (found != entries_.end()) found->receive = command.request;
   }
 
-  /// Forgets the sighting that this request was posted for. False if there is none.
-  bool take(wire::RequestId request) {
-    return std::erase_if(entries_, [&](const Entry& entry) { return entry.receive == request; }) >
-           0;
+  /// Whether the request was posted for one.
+  [[nodiscard]] bool has(wire::RequestId request) const {
+    return std::ranges::any_of(entries_,
+                               [&](const Entry& entry) { return entry.receive == request; });
+  }
+  /// Forgets the sighting that this request was posted for.
+  void forget(wire::RequestId request) {
+    std::erase_if(entries_, [&](const Entry& entry) { return entry.receive == request; });
   }
 
  private:

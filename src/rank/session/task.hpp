@@ -46,6 +46,8 @@ class Task {
   /// after a cancel, a drop or `make_way`, and at least every 125 ms unless thousands of tasks
   /// wait. That goes on after a leave or the loss of the agent, until it has called `finish`.
   virtual void advance() = 0;
+  /// Whether one `advance` may take many milliseconds. It is called under the session's lock.
+  [[nodiscard]] virtual bool may_take_long() const { return false; }
   /// These two are called under the session's lock, between an `advance` that has asked to be
   /// polled and the next, which follows once there is news. The second comes before no thread polls
   /// for a while, and has whoever brings the news call `Session::wake_neighbour`.
@@ -95,7 +97,7 @@ class Task {
   State state_ = State::finished;
   wire::RequestId request_;
   HeldAllocations holds_;
-  Task* previous_ = nullptr;  ///< Among the due tasks, or among the idle and polled ones.
+  Task* previous_ = nullptr;  ///< In one of the queue's lists.
   Task* next_ = nullptr;
   Task* next_polled_ = nullptr;
 };

@@ -112,6 +112,12 @@ Task* TaskQueue::take_due() {
   return task;
 }
 
+Task* TaskQueue::take_handed_over() {
+  Task* task = handed_over_.first;
+  if (task != nullptr) handed_over_.remove(*task);
+  return task;
+}
+
 void TaskQueue::advance(Task& task) const {
   const Advancing outer = std::exchange(advancing, {this, task.request_});
   task.advance();

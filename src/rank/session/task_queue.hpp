@@ -53,6 +53,9 @@ class TaskQueue {
   /// The task that has been due for longest, which is running from now on, or null. It is null once
   /// for a task that has paused, too.
   Task* take_due();
+  /// Leaves a running task to the thread that calls the next function.
+  void hand_over(Task& task) { handed_over_.push_back(task); }
+  Task* take_handed_over();
   /// For a running task, without the lock.
   void advance(Task& task) const;
   struct Finished {
@@ -90,6 +93,7 @@ class TaskQueue {
   Task* first_polled_ = nullptr;
   List idle_;  ///< With the polled ones.
   List due_;
+  List handed_over_;
   std::size_t open_count_ = 0;
   std::vector<Entry> by_request_;
 };

@@ -52,6 +52,25 @@ TEST_F(Polling, TheFirstShortProbeOrClaimFindsItsMessage) {
   EXPECT_TRUE(poll(wire::any_peer, {.tag = {1}, .mode = ReceiveMode::claim}).succeeded());
 }
 
+/// A neighbour always has a message for the next wildcard.
+class Rivals : public Polling {
+ protected:
+  const Operation& take_one() {
+    world.rank(1).send(receiver.id(), {.tag = {1}});
+    const Operation& receive = receiver.receive(wire::any_peer, {.tag = {1}});
+    EXPECT_EQ(world.outcome(receive), Cause::none);
+    return receive;
+  }
+};
+
+TEST_F(Rivals, EachFarMachineGetsItsTurn) {
+  const Operation& first = sender.send(receiver.id(), {.tag = {1}});
+  const Operation& second = world.rank(4).send(receiver.id(), {.tag = {1}});
+  for (int count = 0; count < 300; ++count) take_one();
+  EXPECT_TRUE(first.succeeded());
+  EXPECT_TRUE(second.succeeded());
+}
+
 TEST_F(Polling, AProbeWaitsForAPickBehindAFullWindow) {
   for (int count = 0; count < 500; ++count)
     sender.send(receiver.id(), {.length = 8 * kibibyte, .protocol = Protocol::eager});

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/quiet_thread.hpp"
+#include "rank/session/progress_engine.hpp"
+
+namespace orrery::rank {
+
+/// Advances the tasks whose steps may take long in place of the progress thread, which has messages
+/// to match meanwhile. It is started for the first of those, so most sessions have none.
+class StepThread {
+ public:
+  StepThread(const SessionParts& parts, ProgressEngine& progress)
+      : lock_(parts.lock), tasks_(parts.tasks), progress_(progress) {}
+  StepThread(const StepThread&) = delete;
+  StepThread& operator=(const StepThread&) = delete;
+  ~StepThread() { stop(); }
+
+  /// For the progress thread, with a task that is running. It may put the lock down meanwhile.
+  /// False if the system refuses a thread.
+  bool try_to_take(ProgressEngine::Lock& held, Task& task);
+  /// Once the progress thread has ended. Returns when no task is left with this one.
+  void stop();
+
+ private:
+  void run();
+  void call();
+
+  SessionLock& lock_;
+  TaskQueue& tasks_;
+  ProgressEngine& progress_;
+  std::atomic<std::uint32_t> calls_ = 0;
+  std::atomic<bool> stopping_ = false;
+  QuietThread thread_;
+};
+
+}  // namespace orrery::rank
