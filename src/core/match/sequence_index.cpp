@@ -1,5 +1,7 @@
 #include "core/match/sequence_index.hpp"
 
+#include <algorithm>
+
 namespace orrery::core {
 namespace {
 
@@ -41,9 +43,14 @@ PoolIndex SequenceIndex::find(const Envelopes& envelopes, wire::PeerId source,
   };
   const PoolIndex head = lists_.find(hash_of(source, sequence), has_key);
   if (head != no_index) return lists_.find_among(head, is_it);
-  for (std::size_t passed = 0; unseen_begin_ < unseen_end_; ++passed) {
+  // Taking an envelope in costs many times what a look at it does, so one search takes only a part.
+  const std::size_t most = std::max<std::size_t>(1024, (unseen_end_ - unseen_begin_) / 32);
+  for (std::size_t passed = 0; passed < most && unseen_begin_ < unseen_end_; ++passed) {
     const PoolIndex index = passed % 2 == 0 ? unseen_begin_++ : --unseen_end_;
     add(envelopes, index);
+    if (is_it(index)) return index;
+  }
+  for (PoolIndex index = unseen_begin_; index < unseen_end_; ++index) {
     if (is_it(index)) return index;
   }
   return no_index;
