@@ -58,8 +58,11 @@ bool GuardWatch::check(ByteView bytes, Use use) {
   const std::uintptr_t last = (start + bytes.size() - 1) / page_bytes;
   std::uintptr_t& checked = checked_pages_[use == Use::write ? 1 : 0];
   if (last != 0 && last == checked && last == start / page_bytes) return true;
-  const bool is_good = bytes.size() <= 2 * page_bytes ? probe(bytes, use) || populate(bytes, use)
-                                                      : populate(bytes, use) || probe(bytes, use);
+  // A userfaultfd may serve only the program's own faults, so a mapping's rights have the last
+  // word.
+  const bool is_good =
+      (bytes.size() > 2 * page_bytes && populate(bytes, use)) || probe(bytes, use) ||
+      ipc::MemoryMap::of_this_process().allows({start, bytes.size()}, use).value_or(false);
   if (is_good) checked = last;
   return is_good;
 }
