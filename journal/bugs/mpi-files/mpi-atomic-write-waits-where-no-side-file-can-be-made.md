@@ -6,7 +6,7 @@
 
 **Cause.** Under a program's lock only the side file keeps the members apart, and between machines that is in the file's folder.
 
-**Fix.** A handle for writing then tries rank 0's working folder, and its home folder. One serves if every member finds the new file there under its random name, and sees a lock of rank 0's on it. The shared pointer then works too. [Where neither serves](mpi-atomic-write-waits-where-no-folder-can-be-written.md), the wait remains.
+**Fix.** A handle for writing then tries rank 0's working folder, and its home folder. One serves if every member finds the new file there under its random name, and sees a lock of rank 0's on it. The shared pointer then works too. [Where neither serves](mpi-atomic-write-waits-where-no-folder-can-be-written.md), a window's locks do.
 
 **Cost.** A few more collectives in such an opening, and a hidden file in that folder, which stays if the last member is killed.
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "mpi/io/member_locks.hpp"
 #include "mpi/sharedfp/shared_pointer.hpp"
 
 namespace orrery::mpi::io {
@@ -29,6 +30,7 @@ int close(MPI_File file) {
   ompio_file_t& state = state_of(file);
   auto* pointer = static_cast<sharedfp::SharedPointer*>(state.f_sharedfp_data);
   const bool is_used_afar = pointer != nullptr && !pointer->close();
+  free_member_locks(state);
   const bool are_all_done = have_all_come(state.f_comm);
   if ((state.f_amode & MPI_MODE_DELETE_ON_CLOSE) != 0 && has_descriptor(file)) {
     state.f_amode &= ~MPI_MODE_DELETE_ON_CLOSE;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mpi/io/file_lock.hpp"
+#include "mpi/io/member_locks.hpp"
 #include "mpi/io/portions.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/sharedfp/shared_pointer.hpp"
@@ -34,10 +35,16 @@ bool needs_lock(const ompio_file_t& state) {
   return state.f_atomicity != 0 || (over_orrery && (state.f_flags & OMPIO_LOCK_NEVER) == 0);
 }
 
+/// It is null outside atomic mode.
+const sharedfp::SharedPointer* pointer_for_locks(const ompio_file_t& state) {
+  if (state.f_atomicity == 0 || !has_orrerys_pointer(state)) return nullptr;
+  return static_cast<const sharedfp::SharedPointer*>(state.f_sharedfp_data);
+}
+
 tl::expected<sharedfp::SideFile, int> side_file_of(const ompio_file_t& state) {
-  if (state.f_atomicity == 0 || !has_orrerys_pointer(state) || state.f_sharedfp_data == nullptr)
-    return {};
-  return static_cast<const sharedfp::SharedPointer*>(state.f_sharedfp_data)->side_file_for_locks();
+  const sharedfp::SharedPointer* pointer = pointer_for_locks(state);
+  if (pointer == nullptr) return {};
+  return pointer->side_file_for_locks();
 }
 
 FileLock lock_for(const ompio_file_t& state, short type) {
@@ -52,23 +59,40 @@ FileLock lock_for(const ompio_file_t& state, short type) {
   return lock;
 }
 
+/// Returns one of MPI's errors if it can't have the lock.
+template <auto entry>
+int transfer_under(const FileLock& lock, ompio_file_t& state, ssize_t& length) {
+  const auto taken = take_lock(lock, state.f_comm);
+  if (!taken) return taken.error();
+  const std::int32_t flags = state.f_flags;
+  state.f_flags = (flags & ~OMPIO_LOCK_ENTIRE_FILE) | OMPIO_LOCK_NEVER;
+  // In atomic mode Open MPI 5 would take a lock whatever the flags say.
+  const auto atomicity = std::exchange(state.f_atomicity, 0);
+  length = transfer_in_portions(state, own_calls.load()->*entry);
+  state.f_flags = flags;
+  state.f_atomicity = atomicity;
+  if (!release_lock(lock, *taken)) length = OMPI_ERROR;
+  return MPI_SUCCESS;
+}
+
 template <auto entry>
 ssize_t under_lock(ompio_file_t* state, FileLock lock) {
+  ssize_t length = OMPI_ERROR;
+  const auto transfer = [&](AtProgramsLock conduct) {
+    lock.at_programs_lock = conduct;
+    return transfer_under<entry>(lock, *state, length);
+  };
   const auto side_file = side_file_of(*state);
-  if (side_file) lock.side_descriptor = side_file->descriptor;
-  const auto taken = side_file ? take_lock(lock, state->f_comm) : tl::unexpected(side_file.error());
-  if (!taken) {
-    error_of_access = taken.error();
-    return OMPI_ERROR;
+  if (!side_file) {
+    error_of_access = side_file.error();
+  } else if (side_file->descriptor >= 0) {
+    lock.side_descriptor = side_file->descriptor;
+    error_of_access = transfer(AtProgramsLock::go_around);
+  } else {
+    error_of_access = lock.belongs_to_handle ? under_member_locks(*state, transfer)
+                                             : transfer(AtProgramsLock::wait);
   }
-  const std::int32_t flags = state->f_flags;
-  state->f_flags = (flags & ~OMPIO_LOCK_ENTIRE_FILE) | OMPIO_LOCK_NEVER;
-  // In atomic mode Open MPI 5 would take a lock whatever the flags say.
-  const auto atomicity = std::exchange(state->f_atomicity, 0);
-  const ssize_t length = transfer_in_portions(*state, own_calls.load()->*entry);
-  state->f_flags = flags;
-  state->f_atomicity = atomicity;
-  return release_lock(lock, *taken) ? length : ssize_t{OMPI_ERROR};
+  return length;
 }
 
 /// A read may be cut short by the end of the file. A write that is cut short has failed.
@@ -98,6 +122,8 @@ int set_atomicity(MPI_File file, int flag) {
   ompio_file_t& state = state_of(file);
   state.f_get_mca_parameter_value =
       state.f_atomicity != 0 ? get_parameter_for_one_cycle : own_get_parameter.load();
+  const sharedfp::SharedPointer* pointer = pointer_for_locks(state);
+  if (pointer != nullptr && pointer->lacks_side_file_for_locks()) make_member_locks(state);
   OPAL_THREAD_UNLOCK(&file->f_lock);
   return error;
 }

@@ -139,11 +139,11 @@ int raise(const FileLock& own, const FileLock& lock, OpenFileLocks& open_file_lo
 }
 
 bool passes_programs_locks(const FileLock& lock) {
-  return lock.side_descriptor >= 0;
+  return lock.at_programs_lock == AtProgramsLock::go_around;
 }
 
 /// A part of the lock that is refused, and that it can do without. A lock of the process's own
-/// keeps the others out there instead, or else the one in the side file does.
+/// keeps the others out there instead, or else what keeps the handle's members apart does.
 tl::expected<FileLock, int> excuse_a_part(const FileLock& lock, OpenFileLocks& open_file_locks,
                                           RaisedLocks& raised) {
   if (const auto own = find_own_obstacle(lock, open_file_locks)) {
@@ -173,7 +173,10 @@ int set_around_obstacles(const FileLock& lock, OpenFileLocks& open_file_locks,
 }
 
 int set_for_handle(const FileLock& lock, OpenFileLocks& open_file_locks, RaisedLocks& raised) {
-  return is_refused(turn_of(lock)) ? busy : set_around_obstacles(lock, open_file_locks, raised);
+  if (is_refused(turn_of(lock))) return busy;
+  const int outcome = set_around_obstacles(lock, open_file_locks, raised);
+  return outcome == busy && lock.at_programs_lock == AtProgramsLock::fail ? held_by_a_program
+                                                                          : outcome;
 }
 
 /// Another thread may have given it up meanwhile.

@@ -7,12 +7,20 @@
 
 #include <fcntl.h>
 
+#include <cstdint>
 #include <tl/expected.hpp>
 #include <vector>
 
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::io {
+
+/// What a handle's lock does about one that another process has set by itself. It may go around
+/// that only while something else keeps the handle's members apart.
+enum class AtProgramsLock : std::uint8_t { wait, fail, go_around };
+
+/// The outcome of a lock that fails there.
+inline constexpr int held_by_a_program = OMPI_ERR_WOULD_BLOCK;
 
 /// It doesn't keep apart the threads that use one descriptor.
 struct FileLock {
@@ -31,9 +39,10 @@ struct FileLock {
   bool belongs_to_handle = false;
 
   /// A file that only the members of the handle know, if they have one. The same range is locked
-  /// there first, where no lock of the program's can be in the way. The lock then goes around other
-  /// processes' locks, unless those are of another handle of MPI's.
+  /// there first, where no lock of the program's can be in the way.
   int side_descriptor = -1;
+
+  AtProgramsLock at_programs_lock = AtProgramsLock::wait;
 };
 
 /// The program's own locks for reading, which are locks for writing while ours is held.

@@ -42,6 +42,8 @@ class SharedPointer {
   /// Atomic mode has its locks in the side file too, unless the file needs locks at any member.
   /// That one waits for a program's lock, and must hold none meanwhile.
   [[nodiscard]] tl::expected<SideFile, int> side_file_for_locks() const;
+  /// Whether it would have them there, but has none. All members say the same.
+  [[nodiscard]] bool lacks_side_file_for_locks() const { return takes_locks_ && !exists(); }
 
   /// Returns where the pointer was.
   Position advance(MPI_Offset bytes);

@@ -1,4 +1,4 @@
-// usage: apart FILE
+// usage: apart FILE [START_OF_THE_SIGNALS_NAMES]
 // Under locks of the program's, rank 1 lingers in a write, and rank 2 reads the same bytes then.
 // For each kind of lock, rank 2 says whether it saw that write.
 #define _GNU_SOURCE
@@ -11,7 +11,7 @@
 enum { OWNER, WRITER, READER };
 static int rank, armed;
 static long serial;
-static const char* name;
+static const char *name, *signals;
 static char writing[4096];
 
 // Every library's calls come here.
@@ -23,7 +23,7 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t length, off_t at) {
 static void try_under(MPI_Comm members, int locks, int command, struct flock lock) {
   MPI_File file;
   long seen = 0;
-  sprintf(writing, "%s.%ld", name, ++serial);
+  sprintf(writing, "%s.%ld", signals ? signals : name, ++serial);
   MPI_File_open(members, name, MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   MPI_File_set_atomicity(file, 1);
   const int own = open(name, O_RDWR);
@@ -46,7 +46,7 @@ static void try_under(MPI_Comm members, int locks, int command, struct flock loc
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  name = argv[1];
+  name = argv[1], signals = argv[2];
   try_under(MPI_COMM_WORLD, rank == OWNER, F_SETLK, (struct flock){F_WRLCK});
   try_under(MPI_COMM_WORLD, rank == OWNER, F_OFD_SETLK, (struct flock){F_WRLCK, SEEK_SET, 0, 8});
   try_under(MPI_COMM_WORLD, rank == WRITER, F_SETLK, (struct flock){F_WRLCK});

@@ -1,0 +1,91 @@
+#include "mpi/io/member_locks.hpp"
+
+// These need the configuration that the header above has brought in.
+extern "C" {
+#include <ompi/mca/osc/osc.h>
+#include <ompi/win/win.h>
+}
+
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "base/lasting.hpp"
+#include "mpi/io/agreement.hpp"
+
+namespace orrery::mpi::io {
+namespace {
+
+struct MemberLocks {
+  /// It is null if no member may write, as they then need not be kept apart.
+  MPI_Win window = nullptr;
+  /// A loss during the making may have left some without it.
+  bool all_have_it = false;
+};
+
+Lasting<std::map<const ompio_file_t*, MemberLocks>> by_handle;
+std::mutex by_handle_mutex;
+
+std::optional<MemberLocks> locks_of(const ompio_file_t& state) {
+  const std::scoped_lock held(by_handle_mutex);
+  const auto entry = by_handle->find(&state);
+  return entry == by_handle->end() ? std::nullopt : std::optional(entry->second);
+}
+
+/// Returns nothing unless it has got the locks of all those members. It takes them in their order.
+std::optional<int> under_locks(MPI_Win window, int type, int first, int end, const auto& access) {
+  const ompi_osc_base_module_t& calls = *window->w_osc_module;
+  int next = first;
+  while (next < end && calls.osc_lock(type, next, 0, window) == OMPI_SUCCESS) ++next;
+  const auto outcome = next == end ? std::optional(access()) : std::nullopt;
+  while (next > first) calls.osc_unlock(--next, window);
+  return outcome;
+}
+
+}  // namespace
+
+void make_member_locks(ompio_file_t& state) {
+  if (locks_of(state)) return;
+  MPI_Comm comm = state.f_comm;
+  int writes = (state.f_amode & MPI_MODE_RDONLY) == 0 ? 1 : 0;
+  if (comm->c_coll->coll_allreduce(MPI_IN_PLACE, &writes, 1, MPI_INT, MPI_MAX, comm,
+                                   comm->c_coll->coll_allreduce_module) != OMPI_SUCCESS) {
+    return;
+  }
+  MemberLocks locks;
+  if (writes != 0) {
+    const int error = ompi_win_create(nullptr, 0, 1, comm, &MPI_INFO_NULL->super, &locks.window);
+    locks.all_have_it = agree_on(error, comm) == OMPI_SUCCESS;
+    if (error != OMPI_SUCCESS) return;
+  }
+  const std::scoped_lock held(by_handle_mutex);
+  (*by_handle)[&state] = locks;
+}
+
+void free_member_locks(const ompio_file_t& state) {
+  std::unique_lock held(by_handle_mutex);
+  const auto entry = by_handle->extract(&state);
+  held.unlock();
+  if (entry && entry.mapped().all_have_it) ompi_win_free(entry.mapped().window);
+}
+
+/// After a loss, a member's lock can't be had any more, and the access waits for the program's.
+int under_member_locks(const ompio_file_t& state,
+                       const std::function<int(AtProgramsLock)>& access) {
+  using enum AtProgramsLock;
+  const auto locks = locks_of(state);
+  if (!locks) return access(wait);
+  if (locks->window == nullptr) return access(go_around);
+  const auto under_own_lock = [&](AtProgramsLock conduct) {
+    return under_locks(locks->window, MPI_LOCK_SHARED, state.f_rank, state.f_rank + 1,
+                       [&] { return access(conduct); })
+        .value_or(pml::error_of_loss);
+  };
+  const int outcome = under_own_lock(locks->all_have_it ? fail : wait);
+  if (outcome != held_by_a_program) return outcome;
+  const auto under_all = under_locks(locks->window, MPI_LOCK_EXCLUSIVE, 0, state.f_size,
+                                     [&] { return access(go_around); });
+  return under_all ? *under_all : under_own_lock(wait);
+}
+
+}  // namespace orrery::mpi::io
