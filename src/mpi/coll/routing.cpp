@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "mpi/coll/entries.hpp"
+#include "mpi/coll/reductions.hpp"
 #include "mpi/coll/roll_call.hpp"
 #include "mpi/op/operators.h"
 #include "mpi/pml/messenger.hpp"
@@ -123,6 +124,29 @@ void route(Table& table) {
   table.*entry = choose<entry, routed, condition>;
 }
 
+/// A reduction that is made of messages, and has a request. It takes its place among Orrery's
+/// collectives all the same, where it meets a member that has chosen one of those.
+template <auto algorithm>
+struct Announced;
+
+template <typename... Arguments, void (*algorithm)(Schedule&, Arguments...)>
+struct Announced<algorithm> {
+  static void plan(Schedule& schedule, Arguments... arguments) {
+    schedule.run_beside(&Group::start_barrier);
+    algorithm(schedule, arguments...);
+  }
+};
+
+template <auto routed, auto announced, auto condition, typename... Arguments>
+int choose_by_length(Arguments... arguments) {
+  return (condition(arguments...) ? routed : announced)(arguments...);
+}
+
+template <auto entry, auto routed, auto announced, auto condition, typename... Arguments>
+void route_by_length(Table& table, int (* /*signature*/)(Arguments...)) {
+  route<entry, choose_by_length<routed, announced, condition, Arguments...>, always>(table);
+}
+
 /// Whether a member may leave a call that is made of messages before all have entered it.
 enum class Pace { own, common };
 
@@ -147,6 +171,12 @@ int take_fork(Arguments... arguments) {
 #define ORRERY_FORK(name, algorithm, find_route, pace) \
   table.coll_##name =                                  \
       take_fork<&Table::coll_##name, Entries<(algorithm)>::blocking, (find_route), (pace)>
+#define ORRERY_ROUTE_FORM(field, form, name, condition)       \
+  route_by_length<&Table::field, Entries<native::name>::form, \
+                  Entries<Announced<name>::plan>::form, (condition)>(table, table.field)
+#define ORRERY_ROUTE_REDUCTION(name, condition)                  \
+  ORRERY_ROUTE_FORM(coll_i##name, nonblocking, name, condition); \
+  ORRERY_ROUTE_FORM(coll_##name##_init, persistent, name, condition)
 #define ORRERY_ROUTE_REQUESTS(name, algorithm, condition)                             \
   route<&Table::coll_i##name, Entries<(algorithm)>::nonblocking, (condition)>(table); \
   route<&Table::coll_##name##_init, Entries<(algorithm)>::persistent, (condition)>(table)
@@ -179,12 +209,12 @@ void route_requests(Table& table) {
   ORRERY_ROUTE_REQUESTS(allgatherv, NativeVarying::allgather, always);
   ORRERY_ROUTE_REQUESTS(alltoall, NativePlain::alltoall, always);
   ORRERY_ROUTE_REQUESTS(alltoallv, NativeVarying::alltoall, always);
-  ORRERY_ROUTE_REQUESTS(reduce, native::reduce, suits_reduction);
-  ORRERY_ROUTE_REQUESTS(allreduce, native::allreduce, suits_reduction);
-  ORRERY_ROUTE_REQUESTS(reduce_scatter, native::reduce_scatter, suits_shares);
-  ORRERY_ROUTE_REQUESTS(reduce_scatter_block, native::reduce_scatter_block, suits_equal_shares);
-  ORRERY_ROUTE_REQUESTS(scan, native::scan, suits_reduction);
-  ORRERY_ROUTE_REQUESTS(exscan, native::exscan, suits_reduction);
+  ORRERY_ROUTE_REDUCTION(reduce, suits_reduction);
+  ORRERY_ROUTE_REDUCTION(allreduce, suits_reduction);
+  ORRERY_ROUTE_REDUCTION(reduce_scatter, suits_shares);
+  ORRERY_ROUTE_REDUCTION(reduce_scatter_block, suits_equal_shares);
+  ORRERY_ROUTE_REDUCTION(scan, suits_reduction);
+  ORRERY_ROUTE_REDUCTION(exscan, suits_reduction);
 }
 
 }  // namespace

@@ -136,11 +136,15 @@ void Schedule::reduce(const Block& left, const Block& right, MPI_Op op) {
 }
 
 void Schedule::run(std::function<Request(const Group&)> start) {
+  run_beside(std::move(start));
+  wait();
+}
+
+void Schedule::run_beside(std::function<Request(const Group&)> start) {
   ORRERY_INVARIANT(!start_);
   start_ = std::move(start);
   if (mode_ == Mode::persistent) move_to_own_group();
   add({.kind = Step::Kind::run});
-  wait();
 }
 
 void Schedule::move_to_own_group() {

@@ -77,6 +77,8 @@ class Schedule {
   /// Starts one of Orrery's collectives among the communicator's members, and waits for it. A
   /// schedule has at most one. For a persistent one, the communicator must have a spare context.
   void run(std::function<Request(const Group&)> start);
+  /// The same, but only the next wait waits for it.
+  void run_beside(std::function<Request(const Group&)> start);
   /// The later steps wait until all earlier messages have completed. The schedule ends with one.
   void wait();
   /// Has the collective fail with that error, at every start.
