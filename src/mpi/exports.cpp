@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -20,6 +21,15 @@ using Address = ElfW(Addr);
 
 std::span<const ElfW(Phdr)> segments_of(const dl_phdr_info& library) {
   return {library.dlpi_phdr, library.dlpi_phnum};
+}
+
+std::optional<Linkage> linkage_of(const dl_phdr_info& library) {
+  for (const auto& segment : segments_of(library)) {
+    if (segment.p_type == PT_DYNAMIC)
+      return Linkage(library.dlpi_addr,
+                     reinterpret_cast<ElfW(Dyn)*>(library.dlpi_addr + segment.p_vaddr));
+  }
+  return std::nullopt;
 }
 
 Address page_of(Address address) {
@@ -71,7 +81,6 @@ class Rewriting {
   bool run() {
     while (!has_failed_ && find_symbols()) for_each_library<&Rewriting::change_symbols>();
     for_each_library<&Rewriting::change_uses>();
-    find_profilers();
     for_each_library<&Rewriting::change_copies>();
     return !has_failed_;
   }
@@ -105,15 +114,12 @@ class Rewriting {
   }
 
   void change_uses(const dl_phdr_info& library) {
-    for (const auto& segment : segments_of(library)) {
-      if (segment.p_type != PT_DYNAMIC) continue;
-      const Linkage linkage(library.dlpi_addr,
-                            reinterpret_cast<ElfW(Dyn)*>(library.dlpi_addr + segment.p_vaddr));
-      for (const auto uses : {linkage.calls(), linkage.other_uses()}) {
-        for (const Linkage::Relocation& use : uses) {
-          if (linkage.may_be_function(use))
-            change_use(linkage.name_of(use), linkage.place_of(use), library);
-        }
+    const auto linkage = linkage_of(library);
+    if (!linkage) return;
+    for (const auto uses : {linkage->calls(), linkage->other_uses()}) {
+      for (const Linkage::Relocation& use : uses) {
+        if (linkage->may_be_function(use))
+          change_use(linkage->name_of(use), linkage->place_of(use), library);
       }
     }
   }
@@ -129,29 +135,21 @@ class Rewriting {
     }
   }
 
-  /// Those are the libraries that have a function of their own in front of one of these.
-  void find_profilers() {
-    const link_map* libmpi = library_around(within_libmpi());
-    const link_map* library = libmpi;
-    while (library->l_prev != nullptr) library = library->l_prev;
-    for (; library != nullptr && !exports_.empty(); library = library->l_next) {
-      void* handle = ::dlopen(library->l_name, RTLD_LAZY | RTLD_NOLOAD);
-      if (handle == nullptr) continue;
-      const auto is_replaced = [&](const Export& item) {
-        void* found = item.name[0] == 'P' ? ::dlsym(handle, item.name + 1) : nullptr;
-        return found != item.wrapper && library_around(found) == library;
-      };
-      if (library != libmpi && std::ranges::any_of(exports_, is_replaced))
-        profilers_.push_back(library->l_addr);
-      ::dlclose(handle);
-    }
+  /// Whether it has a function of its own in front of one of these. To ask the dynamic linker, the
+  /// library would have to be opened, which runs its constructors if they are still to come.
+  [[nodiscard]] bool is_profiler(const dl_phdr_info& library) const {
+    if (protection_at(reinterpret_cast<Address>(within_libmpi()), library) != 0) return false;
+    const auto linkage = linkage_of(library);
+    return linkage && std::ranges::any_of(exports_, [&](const Export& item) {
+             return item.name[0] == 'P' && linkage->defines(item.name + 1);
+           });
   }
 
   /// A profiler may have looked up the next layer when it was loaded. This reads the gaps between
   /// its variables too.
   __attribute__((no_sanitize("address", "thread"))) void change_copies(
       const dl_phdr_info& library) {
-    if (std::ranges::count(profilers_, library.dlpi_addr) == 0) return;
+    if (!is_profiler(library)) return;
     for (const auto& segment : segments_of(library)) {
       if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
       const Address start = library.dlpi_addr + segment.p_vaddr;
@@ -167,7 +165,6 @@ class Rewriting {
   }
 
   std::vector<Export> exports_;
-  std::vector<Address> profilers_;                ///< Where each is loaded.
   std::vector<std::pair<void*, void*>> symbols_;  ///< Where each has its value, and the wrapper.
   bool has_failed_ = false;
 };

@@ -4,6 +4,8 @@
 #include <dlfcn.h>
 #include <link.h>
 
+#include <algorithm>
+#include <cstdint>
 #include <span>
 #include <string_view>
 
@@ -36,8 +38,33 @@ class Linkage {
     const int type = ELF64_ST_TYPE(symbols_[ELF64_R_SYM(use.r_info)].st_info);
     return type == STT_FUNC || type == STT_NOTYPE;
   }
+  [[nodiscard]] bool defines(std::string_view name) const {
+    return std::ranges::any_of(candidates_for(name), [&](const ElfW(Sym) & symbol) {
+      return symbol.st_shndx != SHN_UNDEF && name == names_ + symbol.st_name;
+    });
+  }
 
  private:
+  /// Its bucket in a hash table of GNU's kind, or else all the symbols.
+  [[nodiscard]] std::span<const ElfW(Sym)> candidates_for(std::string_view name) const {
+    const auto words_at = [&](ElfW(Sxword) tag) {
+      return reinterpret_cast<const std::uint32_t*>(address(tag));
+    };
+    if (value(DT_GNU_HASH) == 0) return {symbols_, value(DT_HASH) != 0 ? words_at(DT_HASH)[1] : 0};
+    const std::uint32_t* header = words_at(DT_GNU_HASH);
+    const std::uint32_t bucket_count = header[0];
+    const std::uint32_t first_symbol = header[1];
+    const std::uint32_t* buckets = header + 4 + header[2] * (sizeof(ElfW(Addr)) / sizeof(*header));
+    std::uint32_t hash = 5381;
+    for (const unsigned char letter : name) hash = hash * 33 + letter;
+    const std::uint32_t first = bucket_count != 0 ? buckets[hash % bucket_count] : 0;
+    if (first == 0) return {};
+    // The lowest bit marks the last entry of a bucket.
+    const std::uint32_t* chain = buckets + bucket_count + (first - first_symbol);
+    std::size_t count = 1;
+    while ((chain[count - 1] & 1) == 0) ++count;
+    return {symbols_ + first, count};
+  }
   [[nodiscard]] ElfW(Addr) value(ElfW(Sxword) tag) const {
     const ElfW(Dyn)* item = dynamic_;
     while (item->d_tag != DT_NULL && item->d_tag != tag) ++item;

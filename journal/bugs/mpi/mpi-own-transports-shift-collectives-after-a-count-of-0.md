@@ -11,6 +11,6 @@ The other calls [leave out no message](mpi-count-of-0-shifts-calls-whose-blocks-
 
 Two other ways were argued and dropped. Treating an empty call as refused costs n² notices for each legal one. The call's number in the tag turns the wrong answer into a hang, and a message that is left over matches again when the tags come round.
 
-**Cost.** An empty blocking collective now takes as long as a barrier, and every member must make it, as over Orrery.
+**Cost.** An empty blocking collective now takes as long as a barrier, and every member must make it, as over Orrery. Among four ranks of a very busy host that was 3.0 to 5.6 us in three runs, against 0.03.
 
 **Test.** The case of this name.

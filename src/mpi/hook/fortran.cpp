@@ -114,7 +114,7 @@ constexpr auto look_for_bindings = [](auto original, auto handle) {
 
 /// Unlike a library that the program is linked with, one that it has opened may be closed again.
 bool is_linked_with_bindings() {
-  return ::dlsym(::dlopen(nullptr, RTLD_LAZY), "ompi_wait_f") != nullptr;
+  return ::dlsym(RTLD_DEFAULT, "ompi_wait_f") != nullptr;
 }
 
 }  // namespace

@@ -1,0 +1,3 @@
+extern int world_size;
+
+int cells = 100 * world_size;
