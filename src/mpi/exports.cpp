@@ -79,6 +79,7 @@ class Rewriting {
 
   /// A function has several symbols, and each is found only once the one before has been changed.
   bool run() {
+    if (exports_.empty()) return !has_failed_;
     while (!has_failed_ && find_symbols()) for_each_library<&Rewriting::change_symbols>();
     for_each_library<&Rewriting::change_uses>();
     for_each_library<&Rewriting::change_copies>();

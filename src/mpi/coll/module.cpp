@@ -10,7 +10,7 @@ namespace {
 void construct(Module* module) {
   std::construct_at(&module->reserved_tags);
   std::construct_at(&module->standing);
-  module->entries = 0;
+  std::construct_at(&module->entries, 0);
 }
 
 void destruct(Module* module) {

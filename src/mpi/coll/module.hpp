@@ -59,8 +59,8 @@ struct Module : mca_coll_base_module_t {
   /// How many tags have been reserved, for each root that `Schedule::reserve_channel` was given.
   std::map<int, std::uint32_t> reserved_tags;
   Standing standing;
-  /// How often Open MPI has asked for a collective. Only the thread that makes one uses this.
-  std::uint64_t entries = 0;
+  /// How often Open MPI has asked for a collective. It does so from its progress loop too.
+  std::atomic<std::uint64_t> entries = 0;
 };
 
 }  // namespace orrery::mpi::coll
