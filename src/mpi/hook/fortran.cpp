@@ -8,8 +8,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <cstring>
 #include <mutex>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -70,24 +72,43 @@ bool wrap_bindings() {
                       bindings);
 }
 
-/// It changes when the function is wrapped, and when its library is loaded anew.
-std::pair<void*, std::uint64_t> entry_of_wait(void* library) {
-  void* entry = ::dlsym(library, "ompi_wait_f");
+/// Of a function. It changes when that is wrapped, and when its library is loaded anew.
+std::pair<void*, std::uint64_t> mark_of(void* entry) {
   std::uint64_t code = 0;
   if (entry != nullptr) std::memcpy(&code, entry, sizeof(code));
   return {entry, code};
 }
 
-enum class Outcome { absent, mended, failed };
+enum class Outcome { done, failed, put_off };
+
+/// A thread waits for another that is mending, so as not to run code that is being changed. But the
+/// other needs the dynamic linker's lock, which this one holds if it is in a constructor. So the
+/// wait has a limit.
+Outcome mend(void* library) {
+  using Clock = std::chrono::steady_clock;
+  static std::mutex mutex;
+  static std::atomic<Clock::time_point> patient_until = Clock::time_point::max();
+  static std::pair<void*, std::uint64_t> mended;
+  const auto find_entry = [&] { return ::dlsym(library, "ompi_wait_f"); };
+  void* entry = find_entry();
+  std::unique_lock held(mutex, std::defer_lock);
+  for (; !held.try_lock(); std::this_thread::yield()) {
+    if (Clock::now() >= patient_until.load()) return Outcome::put_off;
+  }
+  if (mark_of(entry) == mended) return Outcome::done;
+  patient_until = Clock::now() + std::chrono::seconds(1);
+  const bool has_worked = mark_of(find_entry()) == mended || wrap_bindings();
+  mended = mark_of(find_entry());
+  patient_until = Clock::time_point::max();
+  return has_worked ? Outcome::done : Outcome::failed;
+}
 
 Outcome mend_if_loaded() {
-  static std::pair<void*, std::uint64_t> mended;
   void* library = ::dlopen(bindings, RTLD_LAZY | RTLD_NOLOAD);
-  if (library == nullptr) return Outcome::absent;
-  const bool has_worked = entry_of_wait(library) == mended || wrap_bindings();
-  mended = entry_of_wait(library);
+  if (library == nullptr) return Outcome::done;
+  const Outcome outcome = mend(library);
   ::dlclose(library);
-  return has_worked ? Outcome::mended : Outcome::failed;
+  return outcome;
 }
 
 std::uint64_t libraries_ever_loaded() {
@@ -102,12 +123,11 @@ std::uint64_t libraries_ever_loaded() {
 
 constexpr auto look_for_bindings = [](auto original, auto handle) {
   static std::atomic<std::uint64_t> seen = 0;
-  static std::mutex mutex;
   if (const std::uint64_t loaded = libraries_ever_loaded(); loaded != seen) {
-    const std::scoped_lock held(mutex);
-    if (mend_if_loaded() == Outcome::failed)
+    const Outcome outcome = mend_if_loaded();
+    if (outcome == Outcome::failed)
       opal_output(0, "orrery: Open MPI's bindings for Fortran can't be mended");
-    seen = loaded;
+    if (outcome != Outcome::put_off) seen = loaded;
   }
   return original(handle);
 };
