@@ -4,8 +4,11 @@
 
 **Found by.** The independent test of stress and long jobs, by a model.
 
-**Likely cause.** src/mpi/osc/exchange.cpp, `Exchange::send`: once the budget for buffer-only sends is full, a parcel becomes a departure that keeps its own bytes. Only each origin limits what it has asked for.
+**Cause.** Once the budget for buffer-only sends was full, each parcel of answers kept its own bytes. Only each origin limited what it had asked for.
 
-**Fix.** None has been tried. The finder's idea: While the departures pass a limit, have `Target::access` keep the records that fetch, and those behind them, instead of their answers.
+**Fix.** While 16 MB of parcels wait to leave, the target keeps a get's request instead of its answer, and that origin's later records behind it. An origin for which nothing waits is served up to 48 MB, so that silent ones don't hold it up. The target of 100 origins grows by 123 MB, where it took 621 to 646.
+Past 32 MB of records that are kept, an origin's are carried out anyway, since long puts behind a get would take more room than its answer. So many origins that each send both can still fill their target.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** A comparison for each record. The time was not measured.
+
+**Test.** The case of this name.

@@ -8,6 +8,10 @@
 
 **Tried.** Confirming every late epoch. The get then succeeded with a value that the target had stored after the exposure. A wrong answer is worse than the error, so that was undone.
 
-**Fix.** Not built: copy the window when the exposure ends, and serve late reads from the copy. That doubles the window's memory, and neighbours' loads and direct reads would have to be turned to the copy too.
+**Fix.** When the half second begins, the target warns the origins that it still waits for. One that has no direct read under way replies, and from then on reads that target only by records in such epochs. If it is late, the target copies its part as the exposure ends, and serves the late gets from the copy.
+Comparing the window with the copy, to confirm reads of either kind, was argued and dropped: a program may change a value and change it back.
+[Some late reads still fail](mpi-late-fetch-fails-after-another-origins-loss.md).
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** One copy of the target's part at a time, of up to 256 MB, until the latecomers have come. After a warning, an origin's gets in such epochs need the target's thread.
+
+**Test.** The case of this name.

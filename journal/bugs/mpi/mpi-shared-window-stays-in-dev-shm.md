@@ -4,8 +4,10 @@
 
 **Found by.** The independent test of the guards, by a model.
 
-**Likely cause.** src/mpi/osc/memory.cpp, make_shared_file, uses /dev/shm itself unless `orrery run` has named a folder. src/mpi/osc/creation.cpp, share_memory, removes the name only after every member has reserved its pages, and only rank 0 does so.
+**Cause.** The file had a name in /dev/shm until every member had reserved its pages, and only rank 0 removed it.
 
-**Fix.** None has been tried. The finder's idea: Remove the name once all have opened the file, and reserve afterwards. Or pass a nameless file by FileHandle, as MPI_Win_allocate does, or register the name for PMIx's clean-up. If the name stays, security.md should say so.
+**Fix.** The file has no name, and the members open rank 0's descriptor. Only if one may not does it get a name, which each member removes once all have opened it, before any page is reserved.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** Making a shared window takes three more exchanges.
+
+**Test.** The case of this name.

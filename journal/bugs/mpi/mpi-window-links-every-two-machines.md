@@ -6,6 +6,10 @@
 
 **Likely cause.** src/mpi/osc/conference.cpp, `Conference::start_trade`: each of the two or four steps sends from every member to every other. src/mpi/pml/topologies.cpp hands out a graph's edges by all-to-alls.
 
-**Fix.** [Windows are mended](mpi-first-window-fails-among-70-machines.md): among 70 machines one takes a machine from 8 links to 15. A graph still takes it to 69, and no fix for that has been tried. It needs a sparse exchange of the edges.
+**Fix.** [Windows were mended first](mpi-first-window-fails-among-70-machines.md): among 70 machines one takes a machine from 8 links to 15.
+Over 64 members, a graph's edges now pass by all of them in short reductions, and each keeps its own. A ring then adds no link to the 8, where it took a machine to 69. Routing each edge along the binomial graph would move fewer bytes, but on Open MPI's own transports only collectives are watched for losses.
+A graph with over 128 edges for each member still takes the all-to-alls.
 
-**Test.** The case of this name, which is marked as open.
+**Cost.** One reduction for every 341 edges of the graph.
+
+**Test.** The case of this name.

@@ -49,6 +49,11 @@ class Transfer {
   bool try_directly(Origin& origin) const;
   /// There is always a first record. Returns whether there is another.
   bool issue_next(Origin& origin);
+  /// For one that fetches in an epoch of MPI_Win_start.
+  void mark_as_exposed() {
+    form_.detail =
+        static_cast<int>(access_.is_atomic ? Reading::exposed_atomic : Reading::exposed_get);
+  }
 
  private:
   explicit Transfer(const Access& access) : access_(access) {}

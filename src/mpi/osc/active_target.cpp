@@ -124,12 +124,19 @@ int Window::test(int* over) {
   return *over != 0 ? after_synchronizing(held, end_exposure()) : MPI_SUCCESS;
 }
 
-/// A latecomer's stores have been made. What it has read may be newer than its epoch, though, since
-/// the program has had the window back.
+/// A read that is not a record may be under way, in the agent or in another thread.
+void Window::take_warning(int target) {
+  warners_.insert(target);
+  const bool may_load = neighbours_.find(target) != nullptr && targets_ && has_read_[target];
+  if (!may_load && !origin_.has_transfers(target)) roster_.tell(target, {.kind = Kind::heed});
+}
+
+/// A latecomer's stores have been made, and its part in that epoch ends no later one.
 void Window::take_complete(const Record& record) {
-  const bool is_late = !latecomers_.extract(record.sender).empty();
-  if (is_late && record.fetches) return target_.refuse(record.sender, error_of_loss);
-  if (!is_late) completes_.emplace(record.sender, record.detail);
+  const std::optional<bool> has_read_right = latecomers_.end_epoch(record.sender);
+  if (has_read_right == false && record.fetches)
+    return target_.refuse(record.sender, error_of_loss);
+  if (!has_read_right.has_value()) completes_.emplace(record.sender, record.detail);
   target_.answer(record.sender);
 }
 
@@ -147,17 +154,28 @@ bool Window::is_exposure_over() {
   if (!awaited_origin()) return true;
   if (first_loss_.empty() || std::ranges::none_of(*origins_, has_failed)) return false;
   const auto now = std::chrono::steady_clock::now();
-  if (!exposure_ends_at_) exposure_ends_at_ = now + patience_for_origins;
+  if (!exposure_ends_at_) {
+    exposure_ends_at_ = now + patience_for_origins;
+    for (const int origin : *origins_) {
+      if (!completes_.contains(origin) && !latecomers_.has_heeded(origin))
+        roster_.tell(origin, {.kind = Kind::warning});
+    }
+    service_.exchange().dispatch();
+  }
   return now >= *exposure_ends_at_;
 }
 
 int Window::end_exposure() {
   int error = MPI_SUCCESS;
+  std::vector<int> late;
   for (const int origin : *origins_) {
     const auto complete = completes_.extract(origin);
     if (!complete || error == MPI_SUCCESS) error = complete ? complete.mapped() : error_of_loss;
-    if (!complete && !roster_[origin].lost) latecomers_.insert(origin);
+    if (!complete && !roster_[origin].lost) late.push_back(origin);
   }
+  const bool is_dynamic = flavor_ == MPI_WIN_FLAVOR_DYNAMIC;
+  latecomers_.add(late,
+                  {static_cast<char*>(base_), is_dynamic ? 0 : roster_[roster_.own_rank()].size});
   origins_.reset();
   exposure_ends_at_.reset();
   return outcome(error);

@@ -41,15 +41,30 @@ void Barrier::proceed() {
     if (waiting.front() != refusals_) return break_down(true);
     waiting.erase(waiting.begin());
     ++round_;
-    if (!is_passed()) arrive();
+    if (!is_passed()) {
+      arrive();
+      continue;
+    }
+    ++passed_;
+    if (is_last_) break_down(is_for_refusal_);
   }
+}
+
+/// Nobody passes a barrier that this member has not entered, so that one is at most one ahead.
+void Barrier::take_end(std::uint32_t count, bool for_refusal) {
+  if (broken_ || count != passed_ + 1) return break_down(for_refusal);
+  is_last_ = true;
+  is_for_refusal_ = for_refusal;
 }
 
 void Barrier::break_down(bool for_refusal) {
   if (std::exchange(broken_, true)) return;
   is_for_refusal_ = for_refusal;
-  for (int round = 0; has_round(round); ++round)
-    tell(round, {.kind = Kind::breakdown, .attempt = static_cast<std::uint16_t>(for_refusal)});
+  for (int round = 0; has_round(round); ++round) {
+    tell(round, {.kind = Kind::breakdown,
+                 .detail = static_cast<std::int32_t>(passed_),
+                 .attempt = static_cast<std::uint16_t>(for_refusal)});
+  }
 }
 
 void Barrier::arrive() {

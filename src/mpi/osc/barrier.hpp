@@ -2,7 +2,8 @@
 // a member that has been lost.
 //
 // In round k a member tells the one 2^k places on, and hears from the one 2^k places back. A member
-// that can't go on says so to all that would hear from it, and they pass that on.
+// that can't go on says so to all that would hear from it, and they pass that on. It has done
+// its part in the barriers that it has passed, so a slower member may still pass the last of those.
 //
 // A fence that is refused at only some members breaks the barrier, as their next one would take its
 // place. So each arrival says how many the sender has been refused. The next member in the ring
@@ -30,7 +31,9 @@ class Barrier {
   void take_refusal(std::uint32_t barriers, std::uint16_t refusals);
   /// This and every later barrier that has not been passed fails.
   void break_down(bool for_refusal = false);
-  /// The same, but nobody is told.
+  /// For a member that takes no part in any barrier but the `count` that it has passed.
+  void take_end(std::uint32_t count, bool for_refusal = false);
+  /// As `break_down`, but nobody is told.
   void close() { broken_ = true; }
 
   [[nodiscard]] bool is_passed() const { return !has_round(round_); }
@@ -38,6 +41,7 @@ class Barrier {
   [[nodiscard]] int awaited_member() const {
     return (roster_.own_rank() + roster_.size() - (1 << round_)) % roster_.size();
   }
+  [[nodiscard]] std::uint32_t count_passed() const { return passed_; }
   [[nodiscard]] bool is_broken() const { return broken_; }
   [[nodiscard]] bool is_broken_for_refusal() const { return is_for_refusal_; }
 
@@ -60,6 +64,8 @@ class Barrier {
   std::optional<std::pair<std::uint32_t, std::uint16_t>> heard_;
   bool is_for_refusal_ = false;
   int round_ = most_rounds;
+  std::uint32_t passed_ = 0;  ///< It wraps.
+  bool is_last_ = false;
   bool broken_ = false;
 };
 

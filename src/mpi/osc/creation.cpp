@@ -1,4 +1,5 @@
 // How the members of a communicator agree on a new window.
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -75,6 +76,28 @@ int gather_cards(const Conference& conference, const Card& own, std::vector<Card
   return std::ranges::max(cards, {}, &Card::error).error;
 }
 
+/// Gives every member the file that rank 0 makes. A name would outlive a job that dies meanwhile,
+/// so the file has one only if some member may not open rank 0's descriptor, and only until all
+/// have.
+int share_file(const Conference& conference, std::size_t length, int error, bool by_name,
+               Descriptor& file) {
+  struct {
+    FileHandle handle;
+    FileName name{};
+  } way;
+  if (error == MPI_SUCCESS && conference.own_rank() == 0) {
+    file = make_shared_file(length, by_name ? &way.name : nullptr);
+    way.handle = FileHandle::of(file);
+  }
+  const int failure = conference.broadcast(std::as_writable_bytes(std::span(&way, 1)));
+  if (error == MPI_SUCCESS) error = failure;
+  if (error == MPI_SUCCESS && conference.own_rank() != 0)
+    file = by_name ? Descriptor(::open(way.name.data(), O_RDWR | O_CLOEXEC)) : way.handle.open();
+  error = conference.agree(error == MPI_SUCCESS && !file ? MPI_ERR_NO_MEM : error);
+  if (way.name[0] != 0) ::unlink(way.name.data());
+  return error;
+}
+
 int share_memory(const Conference& conference, const std::vector<Card>& cards, int error,
                  Module& module) {
   std::size_t length = 0;
@@ -84,16 +107,20 @@ int share_memory(const Conference& conference, const std::vector<Card>& cards, i
     if (&card == &own) own_start = length;
     length += card.span;
   }
-  const bool makes_file = error == MPI_SUCCESS && conference.own_rank() == 0;
-  FileName name = makes_file ? make_shared_file(length) : FileName{};
-  const int failure = conference.broadcast(std::span(name));
-  if (error == MPI_SUCCESS) error = failure;
+  Descriptor file;
+  const int outcome = share_file(conference, length, error, false, file);
+  // Every member takes each step in any case, as they may differ on an outcome after a loss.
+  const bool needs_name = error == MPI_SUCCESS && outcome == MPI_ERR_NO_MEM;
+  Descriptor named;
+  const int second =
+      share_file(conference, length, needs_name ? error : MPI_ERR_NO_MEM, true, named);
+  if (needs_name) file = std::move(named);
+  error = needs_name ? second : outcome;
   if (error == MPI_SUCCESS) {
-    module.memory = Mapping::of_file(name, length, own_start, own.span);
+    module.memory = Mapping::of_file(file, length, own_start, own.span);
     if (!module.memory) error = MPI_ERR_NO_MEM;
   }
   error = conference.agree(error);
-  if (makes_file) ::unlink(name.data());
   if (error != MPI_SUCCESS) return error;
   for (char* start = module.memory->start(); const Card& card : cards) {
     module.shared_parts.push_back(

@@ -22,8 +22,9 @@ constexpr std::size_t most_untold = 32 << 10;
 constexpr std::size_t most_room_kept = 16 << 10;
 /// A receive that has failed may fail again at once, for ever.
 constexpr auto pause_after_failure = std::chrono::milliseconds(5);
-/// Sends mostly finish in order, so a look at the rest can wait.
+/// Sends mostly finish in order, so a look at the rest can wait, unless they take up room.
 constexpr int unfinished_sends_looked_at = 64;
+constexpr auto pause_between_full_looks = std::chrono::milliseconds(1);
 
 /// After these, the same process may be heard from again.
 bool may_pass(Cause cause) {
@@ -105,6 +106,9 @@ void Exchange::send(Peer to) {
 }
 
 void Exchange::depart(Peer to, Tag number, std::shared_ptr<Parcel> parcel) {
+  const std::size_t length = parcel ? parcel->size() : 0;
+  departing_bytes_ += length;
+  channels_[to.value].departing_bytes += length;
   departures_.push_back({to, number, std::move(parcel)});
   post(departures_.back());
 }
@@ -264,8 +268,12 @@ void Exchange::take_failure(const Error& error, Listener& listener) {
 
 void Exchange::settle_departures(Listener& listener) {
   int unfinished = 0;
+  const bool looks_at_all =
+      departing_bytes_ >= most_departing && Clock::now() >= looks_at_all_from_;
+  if (looks_at_all) looks_at_all_from_ = Clock::now() + pause_between_full_looks;
   auto departure = departures_.begin();
-  while (departure != departures_.end() && unfinished < unfinished_sends_looked_at) {
+  while (departure != departures_.end() &&
+         (unfinished < unfinished_sends_looked_at || looks_at_all)) {
     if (!departure->request.test()) {
       ++unfinished;
       ++departure;
@@ -278,6 +286,9 @@ void Exchange::settle_departures(Listener& listener) {
     }
     if (!outcome) lose(departure->to, outcome.error().cause, listener);
     if (outcome && departure->number == plea) send_again(departure->to);
+    const std::size_t length = departure->parcel ? departure->parcel->size() : 0;
+    departing_bytes_ -= length;
+    channels_[departure->to.value].departing_bytes -= length;
     departure = departures_.erase(departure);
   }
 }

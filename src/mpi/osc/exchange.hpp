@@ -69,6 +69,12 @@ class Exchange {
   void remind() const { due_->fetch_or(all_cookies); }
   [[nodiscard]] bool is_sending() const { return !departures_.empty(); }
 
+  /// Whether so much waits to leave that a long answer to that peer had better not be made yet. One
+  /// for which nothing waits gets more room, so that silent peers don't hold the others up.
+  [[nodiscard]] bool is_congested(Peer to) const {
+    return departing_bytes_ >= (channels_[to.value].departing_bytes > 0 ? 1 : 3) * most_departing;
+  }
+
   /// Nothing if the pin budget has no room. Nothing either if the exchange is patient, since a
   /// write can't be made again after a cut.
   [[nodiscard]] std::optional<Region> expose(Bytes memory) const;
@@ -80,6 +86,7 @@ class Exchange {
   static constexpr unsigned berth_count = 8;
   static constexpr unsigned transfer_cookie = berth_count;
   static constexpr unsigned all_cookies = ~0U;
+  static constexpr std::size_t most_departing = 16 << 20;
 
   using Parcel = std::vector<char>;
 
@@ -91,6 +98,7 @@ class Exchange {
     Cause loss = Cause::none;
     std::deque<std::shared_ptr<Parcel>> kept;  ///< The latest that were sent.
     std::size_t untold = 0;  ///< The bytes taken since the peer last heard of `taken`.
+    std::size_t departing_bytes = 0;
   };
 
   /// Requests come after their buffers, so that they are dropped first.
@@ -139,10 +147,12 @@ class Exchange {
   Parcel spare_;  ///< It is empty, and kept for its room.
   std::vector<Parcel> own_parcels_;
   std::list<Departure> departures_;
+  std::size_t departing_bytes_ = 0;
   std::array<Berth, berth_count> berths_;
   unsigned idle_berths_ = berth_count;
   /// The bits of the cookies that `wait` has taken.
   std::unique_ptr<std::atomic<unsigned>> due_ = std::make_unique<std::atomic<unsigned>>();
+  Clock::time_point looks_at_all_from_;
   Clock::time_point listens_from_;
   std::set<Peer> disturbed_;  ///< A parcel to or from these may have gone missing.
   Clock::time_point pleads_from_;

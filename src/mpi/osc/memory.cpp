@@ -41,17 +41,18 @@ bool reserve(int file, std::size_t start, std::size_t length) {
 }  // namespace
 
 /// The launcher names a folder that it removes when the job ends.
-FileName make_shared_file(std::size_t length) {
+Descriptor make_shared_file(std::size_t length, FileName* name) {
   const char* folder = std::getenv("OMPI_MCA_osc_sm_backing_directory");
-  FileName name{};
-  std::snprintf(name.data(), name.size(), "%s/orrery-window-XXXXXX",
-                folder != nullptr ? folder : "/dev/shm");
-  const int file = ::mkostemp(name.data(), O_CLOEXEC);
-  if (file < 0) return {};
-  const bool made = has_room(file, length) && ::ftruncate(file, static_cast<off_t>(length)) == 0;
-  ::close(file);
-  if (made) return name;
-  ::unlink(name.data());
+  if (folder == nullptr) folder = "/dev/shm";
+  if (name != nullptr) std::snprintf(name->data(), name->size(), "%s/orrery-window-XXXXXX", folder);
+  Descriptor file(name != nullptr ? ::mkostemp(name->data(), O_CLOEXEC)
+                                  : ::open(folder, O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (file && has_room(file.get(), length) &&
+      ::ftruncate(file.get(), static_cast<off_t>(length)) == 0)
+    return file;
+  if (name == nullptr) return {};
+  if (file) ::unlink(name->data());
+  *name = {};
   return {};
 }
 
@@ -94,14 +95,10 @@ std::optional<Mapping> Mapping::of_own_memory(std::size_t length) {
   return map(length, MAP_PRIVATE | MAP_ANONYMOUS, -1);
 }
 
-std::optional<Mapping> Mapping::of_file(const FileName& name, std::size_t length,
+std::optional<Mapping> Mapping::of_file(const Descriptor& file, std::size_t length,
                                         std::size_t own_start, std::size_t own_length) {
-  const int file = ::open(name.data(), O_RDWR | O_CLOEXEC);
-  if (file < 0) return std::nullopt;
-  auto mapping =
-      reserve(file, own_start, own_length) ? map(length, MAP_SHARED, file) : std::nullopt;
-  ::close(file);
-  return mapping;
+  if (!reserve(file.get(), own_start, own_length)) return std::nullopt;
+  return map(length, MAP_SHARED, file.get());
 }
 
 std::optional<Mapping> Mapping::map(std::size_t length, int flags, int file) {

@@ -15,9 +15,9 @@ namespace orrery::mpi::osc {
 /// The name of a file that the ranks of a machine map, or an empty string.
 using FileName = std::array<char, 1024>;
 
-/// The name is empty if there is no room for such a file. Its maker removes it once all have mapped
-/// it.
-FileName make_shared_file(std::size_t length);
+/// It has no pages yet. The descriptor is empty if there is no room for them. The file gets a
+/// `name` unless that is null.
+Descriptor make_shared_file(std::size_t length, FileName* name);
 
 /// Zeroed memory, whose pages are taken as they are touched. The descriptor may be empty.
 Descriptor make_nameless_file(std::size_t length);
@@ -42,7 +42,7 @@ class Mapping {
   static std::optional<Mapping> of_own_memory(std::size_t length);
   /// Also takes the pages of this rank's own part, which places them near it. It fails if the file
   /// system has no room for them, which would otherwise show only later, as a bus error.
-  static std::optional<Mapping> of_file(const FileName& name, std::size_t length,
+  static std::optional<Mapping> of_file(const Descriptor& file, std::size_t length,
                                         std::size_t own_start, std::size_t own_length);
   /// Also fails once such mappings have taken a quarter of those that Linux usually allows.
   static std::optional<Mapping> of_open_file(const Descriptor& file, std::size_t length);

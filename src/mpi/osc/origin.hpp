@@ -54,7 +54,8 @@ class Origin {
   [[nodiscard]] bool has_records(int target) const;
   /// Whether a flush has nothing to wait for, and no error to take.
   [[nodiscard]] bool is_settled(int target) const;
-  /// While this is false, an access waits. Targets never hold an answer back, so that is not long.
+  /// While this is false, an access waits. No answer waits for a target's program, so that is not
+  /// long.
   [[nodiscard]] bool has_room() const { return charged_ < budget; }
 
   /// These ask for an answer to everything issued so far.

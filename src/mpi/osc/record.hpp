@@ -14,7 +14,7 @@ namespace orrery::mpi::osc {
 using WindowNumber = std::uint64_t;
 
 enum class Kind : std::uint8_t {
-  access,     ///< With no pieces, it only asks for an answer.
+  access,     ///< With no pieces, it only asks for an answer. `detail` is a `Reading`.
   answer,     ///< To the oldest unanswered record. `detail` is MPI's error code.
   lock,       ///< `detail` is a `Mode`.
   verdict,    ///< On a lock. `detail` is a `Verdict`.
@@ -22,12 +22,15 @@ enum class Kind : std::uint8_t {
   post,       ///< The sender has opened an exposure epoch.
   complete,   ///< Ends an access epoch, and is answered. `detail` is the error of a failed store.
   shortfall,  ///< Likewise, for a store that has failed before the barrier numbered `attempt`.
+  warning,    ///< The sender may end its exposure without the receiver. See `Latecomers`.
+  heed,       ///< The reply to that.
   stale_key,  ///< The sender's key to the receiver's part no longer works.
   key,        ///< The payload is the one that does, if there is any.
   arrival,    ///< At a barrier. `detail` is the round, and `attempt` the sender's refused fences.
   refusal,    ///< Of a fence. `detail` is the barriers so far, and `attempt` as in an arrival.
-  breakdown,  ///< The sender's barriers fail from now on. `attempt` is 1 if that is for a refusal.
-  departure,  ///< The sender no longer has the window.
+  breakdown,  ///< The sender's barriers fail past `detail`. `attempt` is 1 if that is for a
+              ///< refusal.
+  departure,  ///< The sender no longer has the window, and has passed `detail` barriers.
 };
 
 /// What an access does to the target's bytes, after it has fetched them.
@@ -37,6 +40,9 @@ enum class Effect : std::uint8_t {
   combine,
   swap,  ///< The payload is the new value, and then the one to compare with.
 };
+
+/// Tells apart the accesses that fetch in an epoch of MPI_Win_start.
+enum class Reading : std::uint8_t { other, exposed_get, exposed_atomic };
 
 /// The target's pieces follow, and then the payload.
 struct Record {

@@ -26,6 +26,20 @@ constexpr int most_steps_skipped = 16;
 /// The thread runs Open MPI's code for datatypes, which expects a stack of the usual size.
 constexpr std::size_t stack_bytes = 8 * mebibyte;
 
+constexpr std::size_t most_postponed = 32 * mebibyte;
+
+/// Whether its answer would be a good deal longer than itself.
+bool asks_for_much(const Record& record, Body body) {
+  if (record.kind != Kind::access || !record.fetches) return false;
+  std::size_t length = 0;
+  for (std::size_t index = 0; index < record.piece_count; ++index) {
+    Piece piece{};
+    std::memcpy(&piece, body.data() + index * sizeof(piece), sizeof(piece));
+    length += piece.length;
+  }
+  return length > sizeof(record) + body.size();
+}
+
 Rank rank_in_world(ProcessName name) {
   return {static_cast<std::int32_t>(std::bit_cast<opal_process_name_t>(name).vpid)};
 }
@@ -73,8 +87,9 @@ void Service::serve() {
     }
     Lock held = lock();
     const bool worked = advance();
+    const Timeout patience = postponed_.empty() ? longest_wait : shortest_nap;
     held.unlock();
-    if (!worked) exchange_.wait(longest_wait);
+    if (!worked) exchange_.wait(patience);
   }
   if (beacon_) beacon_->put_out();
 }
@@ -156,7 +171,10 @@ bool Service::advance() {
     target.decide_on_waiters();
     return !target.has_waiters();
   });
-  return exchange_.advance(*this);
+  bool worked = false;
+  for (auto next = postponed_.begin(); next != postponed_.end();)
+    worked |= resume((next++)->first, true);
+  return exchange_.advance(*this) || worked;
 }
 
 void Service::remove(WindowNumber number) {
@@ -172,12 +190,34 @@ bool Service::has_lost_any(std::span<const ProcessName> names) const {
 
 void Service::take(Peer from, std::span<const char> parcel) {
   activity_.store(activity_ + 1, std::memory_order_relaxed);
+  if (postponed_.empty() || !postponed_.contains(from)) parcel = carry_out(from, parcel, true);
+  if (parcel.empty()) return;
+  postponed_[from].append(std::as_bytes(parcel));
+  postponed_bytes_ += parcel.size();
+  // Long puts behind a get would take more room than its answer.
+  if (postponed_bytes_ > most_postponed) resume(from, false);
+}
+
+bool Service::resume(Peer from, bool may_wait) {
+  const auto found = postponed_.find(from);
+  if (found == postponed_.end()) return false;
+  ByteQueue& queue = found->second;
+  const Body records(reinterpret_cast<const char*>(queue.bytes().data()), queue.size());
+  const std::size_t done = records.size() - carry_out(from, records, may_wait).size();
+  postponed_bytes_ -= done;
+  queue.drop_front(done);
+  if (queue.empty()) postponed_.erase(found);
+  return done > 0;
+}
+
+Body Service::carry_out(Peer from, Body parcel, bool may_wait) {
   while (!parcel.empty()) {
     Record record;
     ORRERY_INVARIANT(parcel.size() >= sizeof(record));
     std::memcpy(&record, parcel.data(), sizeof(record));
     ORRERY_INVARIANT(record.body_length() <= parcel.size() - sizeof(record));
     const Body body = parcel.subspan(sizeof(record), record.body_length());
+    if (may_wait && exchange_.is_congested(from) && asks_for_much(record, body)) break;
     parcel = parcel.subspan(sizeof(record) + body.size());
     if (const auto found = windows_.find(record.window); found != windows_.end()) {
       found->second->take(from, record, body);
@@ -186,6 +226,7 @@ void Service::take(Peer from, std::span<const char> parcel) {
       append(exchange_, from, {.kind = Kind::departure, .window = record.senders_window});
     }
   }
+  return parcel;
 }
 
 bool Service::settle_transfers() {
@@ -199,6 +240,7 @@ bool Service::settle_transfers() {
 }
 
 void Service::lose(Peer peer, Cause cause) {
+  resume(peer, false);
   for (const auto& [number, window] : windows_) window->shut_gates(peer, cause);
   if (const auto name = names_.find(peer); name != names_.end()) {
     lost_.insert(name->second);

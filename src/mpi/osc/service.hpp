@@ -9,6 +9,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/byte_queue.hpp"
 #include "base/quiet_thread.hpp"
 #include "mpi/osc/beacon.hpp"
 #include "mpi/osc/exchange.hpp"
@@ -96,6 +97,9 @@ class Service final : public pml::Companion, private Exchange::Listener {
   void serve();
   bool advance();
   void take(Peer from, std::span<const char> parcel) override;
+  /// Returns the rest of the records, from the first that `may_wait` for room for its answer.
+  Body carry_out(Peer from, Body records, bool may_wait);
+  bool resume(Peer from, bool may_wait);
   bool settle_transfers() override;
   void lose(Peer peer, Cause cause) override;
 
@@ -109,6 +113,9 @@ class Service final : public pml::Companion, private Exchange::Listener {
   std::map<WindowNumber, Window*> windows_;
   std::set<WindowNumber> contended_;  ///< Their locks have waiters, whose patience may run out.
   std::set<WindowNumber> transferring_;
+  /// A request is far shorter than its answer, so that is what waits, with all records behind it.
+  std::map<Peer, ByteQueue> postponed_;
+  std::size_t postponed_bytes_ = 0;
   std::map<Peer, ProcessName> names_;
   std::set<ProcessName> lost_;
   std::vector<pml::Loss> untaken_losses_;

@@ -59,7 +59,7 @@ bool Target::is_attached(const Piece& piece) const {
 }
 
 /// The origin has checked the bounds of a window that isn't dynamic.
-void Target::access(const Record& record, Body body) {
+void Target::access(const Record& record, Body body, const char* copy) {
   Pieces pieces(record.piece_count);
   std::copy_n(body.data(), record.pieces_length(), reinterpret_cast<char*>(pieces.data()));
   if (dynamic_ &&
@@ -80,6 +80,7 @@ void Target::access(const Record& record, Body body) {
   // An answer leaves only after this call has returned.
   char* result = record.fetches ? answer(record.sender, length) : nullptr;
   if (record.answered && !record.fetches) answer(record.sender);
+  if (copy != nullptr && record.fetches) return gather(result, copy, pieces);
   const Body payload = body.subspan(record.pieces_length());
   std::optional<OriginsModes> modes;
   if (record.effect == Effect::combine) modes.emplace(record.modes);

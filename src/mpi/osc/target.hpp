@@ -21,7 +21,8 @@ class Target {
   void attach(const void* start, std::size_t length);
   void detach(const void* start);
 
-  void access(const Record& record, Body body);
+  /// A get reads from `copy`, unless that is null.
+  void access(const Record& record, Body body, const char* copy);
   void lock(int origin, Mode mode, int attempt);
   void unlock(int origin);
   /// Returns the room for the payload.

@@ -85,7 +85,10 @@ bool Window::try_to_copy(const Place& target, void* buffer, bool reads) {
     return false;
   }
   Lock held = service_.lock();
-  if (targets_ && reads) has_read_[target.rank] = true;
+  if (targets_ && reads) {
+    if (warners_.contains(target.rank)) return false;
+    has_read_[target.rank] = true;
+  }
   return try_in_place(held, target.rank, [&](char* base, const Gate& gate) {
     if (reads) {
       std::memmove(buffer, base + at, length);
@@ -106,9 +109,14 @@ int Window::access(const Access& access) {
     // Only a fence, which fails anyway, would take the error away. It would spoil later epochs.
     if (roster_[rank].lost) return outcome(error_of_loss);
   }
-  if (targets_ && access.result && access.result->length() > 0) has_read_[rank] = true;
+  const bool reads_exposure = targets_ && access.result && access.result->length() > 0;
+  if (reads_exposure) {
+    has_read_[rank] = true;
+    transfer->mark_as_exposed();
+  }
+  const auto needs_records = [&] { return reads_exposure && warners_.contains(rank); };
   const Neighbour* neighbour = neighbours_.find(rank);
-  if (neighbour != nullptr && transfer->can_be_in_place(neighbour->base) &&
+  if (neighbour != nullptr && !needs_records() && transfer->can_be_in_place(neighbour->base) &&
       try_in_place(held, rank,
                    [&](char* base, const Gate& gate) { transfer->make_in_place(base, gate); })) {
     if (access.request == nullptr) return MPI_SUCCESS;
@@ -121,7 +129,7 @@ int Window::access(const Access& access) {
     if (!origin_.has_room()) service_.await(held, [&] { return origin_.has_room(); });
   };
   await_room();
-  if (transfer->try_directly(origin_)) {
+  if (!needs_records() && transfer->try_directly(origin_)) {
     service_.watch_transfers(roster_[roster_.own_rank()].window);
   } else {
     while (transfer->issue_next(origin_)) await_room();
@@ -187,7 +195,8 @@ void Window::close(bool tell_members) {
   for (int rank = 0; rank < roster_.size(); ++rank) {
     if (tell_members && !roster_[rank].lost) {
       neighbours_.shut_out(rank);
-      roster_.tell(rank, {.kind = Kind::departure});
+      roster_.tell(rank, {.kind = Kind::departure,
+                          .detail = static_cast<std::int32_t>(barrier_.count_passed())});
     }
     roster_.mark_lost(rank);
     origin_.lose(rank);
@@ -201,13 +210,15 @@ void Window::take(Peer from, const Record& record, Body body) {
   ORRERY_INVARIANT(sender < roster_.size());
   if (sender < 0 || roster_[sender].lost) return;
   switch (record.kind) {
-    case Kind::access: return target_.access(record, body);
+    case Kind::access: return target_.access(record, body, latecomers_.source_for(record));
     case Kind::answer: return origin_.take_answer(record, body);
     case Kind::lock: return target_.lock(sender, static_cast<Mode>(record.detail), record.attempt);
     case Kind::verdict: locks_[sender].verdict = static_cast<Verdict>(record.detail); return;
     case Kind::unlock: return target_.unlock(sender);
     case Kind::post: posts_.insert(sender); return;
     case Kind::complete: return take_complete(record);
+    case Kind::warning: return take_warning(sender);
+    case Kind::heed: return latecomers_.note_heed(sender);
     case Kind::shortfall:
       shortfalls_[record.attempt] = record.detail;
       target_.answer(sender);
@@ -222,10 +233,11 @@ void Window::take(Peer from, const Record& record, Body body) {
     case Kind::key: return origin_.take_key(sender, body);
     case Kind::arrival: return barrier_.take_arrival(record.detail, record.attempt);
     case Kind::refusal: return barrier_.take_refusal(record.detail, record.attempt);
-    case Kind::breakdown: return barrier_.break_down(record.attempt != 0);
+    case Kind::breakdown: return barrier_.take_end(record.detail, record.attempt != 0);
     case Kind::departure:
       neighbours_.shut_out(sender);
-      return lose(sender, "it has given the window up");
+      do_without(sender, "it has given the window up");
+      return barrier_.take_end(record.detail);
   }
 }
 
@@ -248,11 +260,16 @@ void Window::lose(Peer peer, Cause cause) {
 
 void Window::lose(int rank, const char* reason) {
   if (roster_[rank].lost) return;
+  do_without(rank, reason);
+  barrier_.break_down();
+}
+
+void Window::do_without(int rank, const char* reason) {
   if (first_loss_.empty()) first_loss_ = "its rank " + std::to_string(rank) + " (" + reason + ")";
   roster_.mark_lost(rank);
   origin_.lose(rank);
   target_.lose(rank);
-  barrier_.break_down();
+  latecomers_.lose(rank);
 }
 
 int Window::outcome(int error) {

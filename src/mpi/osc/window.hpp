@@ -9,6 +9,7 @@
 
 #include "mpi/osc/access.hpp"
 #include "mpi/osc/barrier.hpp"
+#include "mpi/osc/latecomers.hpp"
 #include "mpi/osc/neighbours.hpp"
 #include "mpi/osc/service.hpp"
 #include "mpi/osc/target.hpp"
@@ -89,10 +90,13 @@ class Window {
   /// The same, for a call that ends the epoch with those targets.
   int end_epoch(Lock& held, const std::vector<Mark>& marks);
   void lose(int rank, const char* reason);
+  /// The same, but for the barrier.
+  void do_without(int rank, const char* reason);
   /// Says why, the first time that a call fails for a loss.
   int outcome(int error);
 
   int pass_barrier(Lock& held);
+  void take_warning(int target);
   void take_complete(const Record& record);
   [[nodiscard]] std::optional<int> awaited_origin() const;
   bool is_exposure_over();
@@ -126,8 +130,9 @@ class Window {
 
   /// It is set once the epoch of MPI_Win_post can no longer succeed.
   std::optional<std::chrono::steady_clock::time_point> exposure_ends_at_;
-  /// The live origins without which such an epoch has ended. Their parts in it end no later one.
-  std::multiset<int> latecomers_;
+  Latecomers latecomers_;
+  /// The targets that have warned this member. In epochs of MPI_Win_start it reads them by records.
+  std::set<int> warners_;
   /// By rank, whether this member has read there since MPI_Win_start last named it.
   std::vector<bool> has_read_;
 

@@ -6,6 +6,7 @@
 #include <ompi/mca/topo/base/base.h>
 
 #include <algorithm>
+#include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <numeric>
@@ -100,6 +101,11 @@ struct Edge {
 using Edges = std::vector<std::vector<Edge>>;
 
 struct Neighbours {
+  void add(Edge edge) {
+    ranks.push_back(edge.neighbour);
+    weights.push_back(edge.weight);
+  }
+
   std::vector<int> ranks;
   std::vector<int> weights;
 };
@@ -126,11 +132,66 @@ int distribute(const Edges& edges, MPI_Comm comm, Neighbours& own) {
   error = table.coll_alltoallv(out.data(), out_counts.data(), starts_of(out_counts).data(),
                                MPI_2INT, in.data(), in_counts.data(), starts_of(in_counts).data(),
                                MPI_2INT, comm, table.coll_alltoallv_module);
-  for (const Edge edge : in) {
-    own.ranks.push_back(edge.neighbour);
-    own.weights.push_back(edge.weight);
-  }
+  for (const Edge edge : in) own.add(edge);
   return error;
+}
+
+/// One that a member has named. It travels as three MPI_INT.
+struct Arc {
+  int source = 0;
+  int destination = 0;
+  int weight = 0;
+};
+
+int hand_out(std::span<const Arc> arcs, MPI_Comm comm, Neighbours& in, Neighbours& out) {
+  Edges inward(ompi_comm_size(comm));
+  Edges outward(inward.size());
+  for (const Arc& arc : arcs) {
+    inward[arc.destination].push_back({arc.source, arc.weight});
+    outward[arc.source].push_back({arc.destination, arc.weight});
+  }
+  const int error = distribute(inward, comm, in);
+  return error == OMPI_SUCCESS ? distribute(outward, comm, out) : error;
+}
+
+/// Shows every member all `total` arcs, of which this one's are from `first` on. Short reductions
+/// link a machine to only a few others, where an alltoall links it to all.
+int pass_round(std::span<const Arc> arcs, std::int64_t first, std::int64_t total, MPI_Comm comm,
+               Neighbours& in, Neighbours& out) {
+  constexpr std::int64_t arcs_at_once = 4096 / sizeof(Arc);
+  for (std::int64_t start = 0; start < total; start += arcs_at_once) {
+    std::vector<Arc> some(std::min(arcs_at_once, total - start));
+    const std::int64_t end = std::min(start + std::ssize(some), first + std::ssize(arcs));
+    for (std::int64_t place = std::max(start, first); place < end; ++place)
+      some[place - start] = arcs[place - first];
+    const int error =
+        comm->c_coll->coll_allreduce(MPI_IN_PLACE, some.data(), 3 * static_cast<int>(some.size()),
+                                     MPI_INT, MPI_BOR, comm, comm->c_coll->coll_allreduce_module);
+    if (error != OMPI_SUCCESS) return error;
+    for (const Arc& arc : some) {
+      if (arc.destination == ompi_comm_rank(comm)) in.add({arc.source, arc.weight});
+      if (arc.source == ompi_comm_rank(comm)) out.add({arc.destination, arc.weight});
+    }
+  }
+  return OMPI_SUCCESS;
+}
+
+/// A graph that is not sparse would link the machines anyway, once it is used.
+int find_neighbours(std::span<const Arc> arcs, MPI_Comm comm, Neighbours& in, Neighbours& out) {
+  constexpr int few_members = 64;
+  constexpr std::int64_t sparse_degree = 128;
+  if (ompi_comm_size(comm) <= few_members) return hand_out(arcs, comm, in, out);
+  const int own = static_cast<int>(arcs.size());
+  std::vector<int> counts(ompi_comm_size(comm));
+  const int error = comm->c_coll->coll_allgather(&own, 1, MPI_INT, counts.data(), 1, MPI_INT, comm,
+                                                 comm->c_coll->coll_allgather_module);
+  if (error != OMPI_SUCCESS) return error;
+  const auto sum_before = [&](int rank) {
+    return std::accumulate(counts.begin(), counts.begin() + rank, std::int64_t{0});
+  };
+  const std::int64_t total = sum_before(ompi_comm_size(comm));
+  if (total > sparse_degree * std::ssize(counts)) return hand_out(arcs, comm, in, out);
+  return pass_round(arcs, sum_before(ompi_comm_rank(comm)), total, comm, in, out);
 }
 
 /// MPI wants a rank at each end of an edge, but Open MPI's check lets MPI_PROC_NULL pass. All
@@ -187,19 +248,14 @@ int create_distributed(mca_topo_base_module_t* module, MPI_Comm parent, int coun
                  {destinations, destinations + std::reduce(degrees, degrees + count)}, parent);
   if (error != OMPI_SUCCESS) return give_up(module, error, result);
   const bool weighted = weights != MPI_UNWEIGHTED;
-  Edges inward(ompi_comm_size(parent));
-  Edges outward(inward.size());
+  std::vector<Arc> arcs;
   for (int node = 0, edge = 0; node < count; ++node) {
-    for (const int end = edge + degrees[node]; edge < end; ++edge) {
-      const int weight = weighted ? weights[edge] : 0;
-      inward[destinations[edge]].push_back({sources[node], weight});
-      outward[sources[node]].push_back({destinations[edge], weight});
-    }
+    for (const int end = edge + degrees[node]; edge < end; ++edge)
+      arcs.push_back({sources[node], destinations[edge], weighted ? weights[edge] : 0});
   }
   Neighbours in;
   Neighbours out;
-  error = distribute(inward, parent, in);
-  if (error == OMPI_SUCCESS) error = distribute(outward, parent, out);
+  error = find_neighbours(arcs, parent, in, out);
   if (error != OMPI_SUCCESS) return give_up(module, error, result);
   return create_adjacent(module, parent, static_cast<int>(in.ranks.size()), in.ranks.data(),
                          weighted ? in.weights.data() : MPI_UNWEIGHTED,

@@ -1,4 +1,4 @@
-// usage: case put|get create|allocate
+// usage: case put|get|fetch create|allocate
 // Rank 0 exposes its window to ranks 1 and 2, and rank 2 dies. Rank 1 takes its part once rank 0
 // has had its error and has changed a word of the window, or else after 8 s.
 #include <mpi.h>
@@ -24,13 +24,16 @@ static void be_target(MPI_Group both, MPI_Group survivor, MPI_Win window, int* v
   if (has_resumed) puts("resumed");
 }
 
-static void be_late(MPI_Group target, MPI_Win window, int reads) {
+static void be_late(MPI_Group target, MPI_Win window, const char* access) {
+  const int reads = strcmp(access, "put") != 0;
   const int five = 5, seven = 7;
   int has_heard = 0, first = 0, second = 0;
   for (const double end = MPI_Wtime() + 8; !has_heard && MPI_Wtime() < end; usleep(1000))
     MPI_Iprobe(0, 0, MPI_COMM_WORLD, &has_heard, MPI_STATUS_IGNORE);
   MPI_Win_start(target, 0, window);
-  if (reads) MPI_Get(&first, 1, MPI_INT, 0, offered, 1, MPI_INT, window);
+  if (strcmp(access, "get") == 0) MPI_Get(&first, 1, MPI_INT, 0, offered, 1, MPI_INT, window);
+  if (strcmp(access, "fetch") == 0)
+    MPI_Fetch_and_op(NULL, &first, MPI_INT, 0, offered, MPI_NO_OP, window);
   if (!reads) MPI_Put(&five, 1, MPI_INT, 0, late, 1, MPI_INT, window);
   const char* verdict = "failed";
   if (MPI_Win_complete(window) == MPI_SUCCESS) verdict = reads && first != 1 ? "wrong" : "done";
@@ -77,6 +80,6 @@ int main(int argc, char** argv) {
   }
   MPI_Send(NULL, 0, MPI_INT, 2, 0, MPI_COMM_WORLD);
   if (rank == 0) be_target(both, other, window, values);
-  if (rank == 1) be_late(other, window, strcmp(argv[1], "get") == 0);
+  if (rank == 1) be_late(other, window, argv[1]);
   MPI_Finalize();
 }
