@@ -279,8 +279,11 @@ bool Engine::execute(Endpoint& endpoint, const wire::CloseContextsCommand& comma
 
 bool Engine::execute(Endpoint& endpoint, const wire::BreakGroupsCommand& command) {
   if (command.first.value < wire::private_contexts || command.culprit.value < 0) return false;
-  endpoint.broken_groups.add(
-      {{command.fingerprint}, command.first, command.contexts, command.culprit});
+  endpoint.broken_groups.add({{command.fingerprint},
+                              command.first,
+                              command.contexts,
+                              command.culprit,
+                              command.further_blocks});
   return true;
 }
 

@@ -201,7 +201,8 @@ struct CloseContextsCommand {
 /// A block of BrokenGroups. Their collectives' messages are refused from now on.
 struct BreakGroupsCommand {
   CommandKind kind = CommandKind::break_groups;
-  std::array<std::uint8_t, 7> unused{};
+  std::array<std::uint8_t, 3> unused{};
+  std::uint32_t further_blocks = 0;
   std::uint64_t fingerprint = 0;
   Context first;
   Rank culprit;

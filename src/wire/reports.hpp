@@ -57,8 +57,9 @@ constexpr CompletionReport success_of(const SendCommand& command, Incarnation in
 /// Comes before the completions that the change fails.
 ///
 /// As an `acquaintance` it reports no change. It tells a newly attached endpoint of a rank whose
-/// incarnation is not the one that the job's table implies. As a `vacancy` it says that the name of
-/// the peer's machine is free, and may come to mean another.
+/// incarnation is not the one that the job's table implies. As a `vacancy` it says that the peer
+/// has left, and is in no group. With `no_slot`, the name of the peer's machine is free, and may
+/// come to mean another.
 struct PeerReport {
   ReportKind kind = ReportKind::peer;
   PeerChange change{};

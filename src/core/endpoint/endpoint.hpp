@@ -197,6 +197,9 @@ struct Endpoint {
   std::map<wire::PeerId, Incarnation> known_leavers;
   /// The peers that have sent it a message, as far as those are no ranks.
   std::set<wire::PeerId> heard_from;
+  /// The names of the peers that are no ranks, and of which it or its library keeps anything.
+  std::set<wire::PeerId> acquaintances;
+  std::size_t acquaintances_kept = 0;  ///< By the Sweeper's last look.
   /// False unless one among `quarantined` has returned, and the application may have had no error.
   bool may_neglect_return = false;
   std::uint32_t last_serial = 0;

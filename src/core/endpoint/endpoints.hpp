@@ -70,6 +70,12 @@ class Endpoints final : CopyClient {
   }
   [[nodiscard]] std::size_t count() const { return filled_.size(); }
 
+  /// Whether the slot of that endpoint, which may only have been thrown out, has a later tenant.
+  [[nodiscard]] bool has_given_away(const wire::EndpointAddress& former) const {
+    return seats_.has(former.slot) && wire::first_of_tenure(seats_[former.slot].member.generation) >
+                                          wire::first_of_tenure(former.generation);
+  }
+
   /// Gives an empty seat a new endpoint.
   void fill(SlotState& seat) {
     const wire::Slot slot = seat.member.slot;
@@ -112,6 +118,10 @@ class Endpoints final : CopyClient {
   }
 
   wire::PeerId name_of(wire::PeerId peer) { return directory_.name_of(peer); }
+
+  void note_acquaintance(Endpoint& endpoint, wire::PeerId peer) {
+    if (!directory_.is_rank(peer)) endpoint.acquaintances.insert(name_of(peer));
+  }
 
   /// Why `endpoint` can't start anything with `peer` now, if there is a reason.
   Cause obstacle(Endpoint& endpoint, wire::PeerId peer) {

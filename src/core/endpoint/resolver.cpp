@@ -101,6 +101,7 @@ void Resolver::answer(Endpoint& endpoint, Machine& machine, const wire::ResolveC
       (member != nullptr && (member->foretold || wire::is_later(member->incarnation, named)));
   const Cause cause = superseded ? Cause::peer_died : is_tenant ? Cause::none : Cause::try_again;
   if (cause == Cause::none) endpoint.unenrolled.insert(machine.id);
+  if (cause == Cause::none) endpoints_.note_acquaintance(endpoint, peer);
   const bool may_be_news = cause == Cause::none && !directory_.is_self(machine);
   if (may_be_news && named != member->incarnation) standings_.begin_news(endpoint);
   if (may_be_news) peer_failures_.refuse_predecessors(endpoint, peer, named);

@@ -49,10 +49,14 @@ void Standings::update_leavers(Endpoint& endpoint) {
 }
 
 void Standings::forget(Endpoint& endpoint, const Machine& machine) {
-  for (wire::PeerId peer{machine.id}; peer.slot.value < machine.members.size(); ++peer.slot.value) {
-    if (endpoint.matcher.known.erase(peer.packed()) > 0)
-      send(endpoint, wire::StandingNotice{.peer = peer, .machine = machine.id, .is_forgotten = 1});
-  }
+  for (wire::PeerId peer{machine.id}; peer.slot.value < machine.members.size(); ++peer.slot.value)
+    forget(endpoint, peer);
+}
+
+void Standings::forget(Endpoint& endpoint, wire::PeerId peer) {
+  const wire::PeerId name = directory_.name_of(peer);
+  if (endpoint.matcher.known.erase(name.packed()) > 0)
+    send(endpoint, wire::StandingNotice{.peer = name, .machine = peer.machine, .is_forgotten = 1});
 }
 
 void Standings::release_withheld(Endpoint& endpoint) {

@@ -29,6 +29,8 @@ class Standings {
   void update_leavers(Endpoint& endpoint);
   /// The machine's name is free.
   void forget(Endpoint& endpoint, const Machine& machine);
+  /// The matcher has no more use for the peer, and would ask again.
+  void forget(Endpoint& endpoint, wire::PeerId peer);
   /// After a store has ended: passes on the reports and standings that no longer have to wait.
   void release_withheld(Endpoint& endpoint);
 

@@ -10,9 +10,14 @@ constexpr std::size_t least_vacancies = 1024;
 constexpr Duration sweep_interval = 1s;
 /// Until then, a leaver's address still gives `peer_left`.
 constexpr Duration least_absence = 30s;
+constexpr std::size_t least_leavers_to_forget = 64;
 
-void add_peers(const Endpoint& endpoint, MachineSet& machines) {
-  const auto add = [&](wire::PeerId peer) { machines.insert(peer.machine); };
+/// What such an endpoint is in the midst of may name any peer.
+bool is_in_a_copy(const Endpoint& endpoint) {
+  return !endpoint.copies.empty() || endpoint.stranded_slices > 0;
+}
+
+void for_each_peer_in_use(const Endpoint& endpoint, const auto& add) {
   for (const auto& [context, members] : endpoint.members) members.for_each(add);
   for (const auto& [peer, quarantine] : endpoint.quarantined) add(peer);
   std::ranges::for_each(endpoint.bygone_leavers, add);
@@ -22,6 +27,7 @@ void add_peers(const Endpoint& endpoint, MachineSet& machines) {
 }  // namespace
 
 void Sweeper::tick() {
+  endpoints_.for_each([&](Endpoint& endpoint) { forget_leavers(endpoint); });
   if (!is_short_of_names() || environment_.now - swept_at_ < sweep_interval) return;
   swept_at_ = environment_.now;
   const std::vector<Machine*>& records = directory_.met();
@@ -35,13 +41,36 @@ void Sweeper::tick() {
 }
 
 void Sweeper::brief(const Endpoint& survivor) {
-  for (const wire::MachineId name : directory_.vacant_names()) tell_of_vacancy(survivor, name);
+  for (const wire::MachineId name : directory_.vacant_names())
+    tell_of_vacancy(survivor, {name, wire::no_slot});
 }
 
-void Sweeper::tell_of_vacancy(const Endpoint& endpoint, wire::MachineId name) {
+void Sweeper::tell_of_vacancy(const Endpoint& endpoint, wire::PeerId name) {
   if (!endpoint.session) return;
-  environment_.host.acquaint(*endpoint.session,
-                             {.kind = wire::ReportKind::vacancy, .peer = {name, {}}});
+  environment_.host.acquaint(*endpoint.session, {.kind = wire::ReportKind::vacancy, .peer = name});
+}
+
+void Sweeper::forget_leavers(Endpoint& endpoint) {
+  if (endpoint.acquaintances.size() < 2 * endpoint.acquaintances_kept + least_leavers_to_forget ||
+      !endpoint.session || is_in_a_copy(endpoint) || !endpoint.withheld.empty()) {
+    return;
+  }
+  std::set<wire::PeerId> in_use;
+  for_each_peer_in_use(endpoint, [&](wire::PeerId peer) { in_use.insert(peer); });
+  std::erase_if(endpoint.acquaintances, [&](wire::PeerId name) {
+    const wire::PeerId peer = directory_.peer_named(name);
+    const Member* member = directory_.find(peer);
+    if (member == nullptr || member->state != wire::MemberState::left || in_use.contains(peer) ||
+        in_use.contains(name) || endpoint.unenrolled.contains(peer.machine)) {
+      return false;
+    }
+    endpoint.heard_from.erase(peer);
+    endpoint.named_successors.erase(peer);
+    standings_.forget(endpoint, peer);
+    tell_of_vacancy(endpoint, name);
+    return true;
+  });
+  endpoint.acquaintances_kept = endpoint.acquaintances.size();
 }
 
 bool Sweeper::is_short_of_names() const {
@@ -50,11 +79,8 @@ bool Sweeper::is_short_of_names() const {
   return directory_.names() >= many && directory_.vacancies() < least_vacancies;
 }
 
-/// What such an endpoint is in the midst of may name any peer.
 bool Sweeper::has_endpoint_in_a_copy() const {
-  return endpoints_.any_seat([&](const SlotState& seat) {
-    return !seat.endpoint->copies.empty() || seat.endpoint->stranded_slices > 0;
-  });
+  return endpoints_.any_seat([&](const SlotState& seat) { return is_in_a_copy(*seat.endpoint); });
 }
 
 bool Sweeper::is_long_gone(const Machine& machine) const {
@@ -72,7 +98,7 @@ bool Sweeper::is_long_gone(const Machine& machine) const {
 MachineSet Sweeper::machines_in_use() const {
   MachineSet machines;
   endpoints_.for_each([&](const Endpoint& endpoint) {
-    add_peers(endpoint, machines);
+    for_each_peer_in_use(endpoint, [&](wire::PeerId peer) { machines.insert(peer.machine); });
     std::set<wire::MachineId> sources;
     puller_.collect_sources(endpoint, sources);
     for (const wire::MachineId source : sources) machines.insert(source);
@@ -84,7 +110,9 @@ void Sweeper::forget(Machine& machine) {
   endpoints_.for_each([&](Endpoint& endpoint) {
     endpoint.message_holders.erase(machine.id);
     standings_.forget(endpoint, machine);
-    tell_of_vacancy(endpoint, machine.id);
+    std::erase_if(endpoint.acquaintances,
+                  [&](wire::PeerId name) { return name.machine == machine.id; });
+    tell_of_vacancy(endpoint, {machine.id, wire::no_slot});
   });
   ledger_.note_vacancy(machine);
   directory_.vacate(machine);

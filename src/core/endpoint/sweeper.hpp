@@ -8,6 +8,9 @@
 // - In an event. Such a machine is `named_for_good`.
 //
 // A library also remembers incarnations by these names, so it is told of each that is given back.
+//
+// An endpoint that serves one further endpoint after another would also keep a little of each. So
+// it forgets those that have left, once nothing of theirs is there and no group has them.
 #pragma once
 
 #include "core/endpoint/standings.hpp"
@@ -37,7 +40,8 @@ class Sweeper {
   [[nodiscard]] bool is_long_gone(const Machine& machine) const;
   [[nodiscard]] MachineSet machines_in_use() const;
   void forget(Machine& machine);
-  void tell_of_vacancy(const Endpoint& endpoint, wire::MachineId name);
+  void forget_leavers(Endpoint& endpoint);
+  void tell_of_vacancy(const Endpoint& endpoint, wire::PeerId name);
 
   Environment& environment_;
   Directory& directory_;

@@ -13,6 +13,7 @@ bool Watches::watch(Endpoint& endpoint, wire::PeerId peer) {
   const Cause obstacle = endpoints_.obstacle(endpoint, peer);
   if (obstacle == Cause::bad_rank && endpoint.matcher.known.size() >= member_limit) return false;
   endpoint.matcher.known.insert(name.packed());
+  if (obstacle != Cause::bad_rank) endpoints_.note_acquaintance(endpoint, peer);
   const bool may_wait = obstacle == Cause::none ||
                         (obstacle == Cause::self_stopped && endpoint.quarantine(peer) == nullptr);
   if (may_wait) {

@@ -29,6 +29,7 @@ class DirectConnections {
   }
   [[nodiscard]] bool is_connected_to(wire::PeerId peer) const { return place_of(peer).has_value(); }
   void end_burst() { policy_.end_burst(); }
+  void forget(wire::PeerId peer) { policy_.forget(peer); }
   void note_polling_agent() { policy_.note_polling_agent(); }
   /// For a flush.
   void ask_for_answers();

@@ -56,6 +56,7 @@ class DirectPolicy {
   void note_closing(wire::PeerId peer, std::uint32_t confirmed_messages) {
     if (confirmed_messages >= 4 * usual_messages_before_asking) pairs_[peer.packed()].requests = 0;
   }
+  void forget(wire::PeerId peer) { pairs_.erase(peer.packed()); }
 
   // One congestion window covers all connections, because the agents' windows don't. It grows with
   // each acknowledgement, and halves when one is late.

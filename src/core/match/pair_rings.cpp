@@ -1,5 +1,7 @@
 #include "core/match/pair_rings.hpp"
 
+#include "wire/broken_groups.hpp"
+
 #include <bit>
 
 namespace orrery::core {
@@ -76,6 +78,11 @@ void PairRings::note_command(ByteView command) {
     }
     case wire::CommandKind::break_groups: {
       const auto broken = peek<wire::BreakGroupsCommand>(command);
+      if (broken.further_blocks > 0) {
+        const wire::BrokenGroups::Block run{.first = broken.first,
+                                            .further_blocks = broken.further_blocks};
+        return receiver_.doubt(run.first, run.last());
+      }
       for (std::uint64_t bits = broken.contexts; bits != 0; bits &= bits - 1) {
         const Context context{broken.first.value + std::countr_zero(bits)};
         receiver_.doubt(context, context);

@@ -92,6 +92,11 @@ class PairSender {
   }
   void apply(const wire::PairNotice& notice);
   void drop_ring(wire::PeerId peer);
+  /// For a peer that has left.
+  void forget(wire::PeerId peer) {
+    if (const Pair* pair = find(peer); pair != nullptr && !pair->writer)
+      pairs_[peer.slot.value].reset();
+  }
 
  private:
   struct Pair {

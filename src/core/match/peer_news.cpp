@@ -68,7 +68,7 @@ void PeerNews::apply(wire::StandingNotice notice) {
     bring_back(peer, true);
   }
   if (notice.is_neglected != 0) fail_for_neglect(peer);
-  parts_.messages.report_if_drained(parts_.peers[peer]);
+  if (notice.is_forgotten == 0) parts_.messages.report_if_drained(parts_.peers[peer]);
 }
 
 void PeerNews::apply(const wire::DiscardNotice& notice) {

@@ -181,6 +181,7 @@ void Receiver::pass_on(Endpoint& endpoint, Machine& machine, wire::Arrival& arri
   if (!endpoint.matcher.is_briefed) parts_.standings.brief(endpoint);
   if (!directory_.is_rank(source) && endpoint.matcher.undrained.insert(name).second) {
     endpoint.heard_from.insert(source);
+    endpoints_.note_acquaintance(endpoint, source);
     endpoint.matcher.known.insert(name.packed());
     if (name != source) parts_.standings.tell(endpoint, source);
   }

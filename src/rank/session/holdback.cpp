@@ -72,7 +72,8 @@ bool Holdback::must_wait(const wire::CompletionReport& report) {
 
 bool Holdback::must_wait(const wire::PeerReport& report) {
   const bool concerns_all =
-      report.kind == wire::ReportKind::vacancy || report.cause == Cause::self_stopped;
+      (report.kind == wire::ReportKind::vacancy && report.peer.slot == wire::no_slot) ||
+      report.cause == Cause::self_stopped;
   holds_all_ |= concerns_all && !unsettled_.empty();
   if (!holds_all_ && !told_of_.contains(report.peer) && !unsettled_.contains(report.peer))
     return false;

@@ -23,6 +23,10 @@ void PeerLog::forget_machine(wire::MachineId name) {
                known_.upper_bound(wire::PeerId{name, wire::no_slot}.packed()));
 }
 
+void PeerLog::forget_leaver(wire::PeerId peer) {
+  if (!peers_.contains(peer.packed())) known_.erase(peer.packed());
+}
+
 void PeerLog::acquaint(wire::PeerId peer, Incarnation incarnation) {
   known_.try_emplace(peer.packed(), Incarnations{incarnation, incarnation});
 }

@@ -39,6 +39,7 @@ class PeerLog {
   void forget_peers();
   /// For a name that is free again, and that no event has ever had.
   void forget_machine(wire::MachineId name);
+  void forget_leaver(wire::PeerId peer);
   /// False for an event that the application has made up.
   [[nodiscard]] bool knows(const PeerEvent& event) const { return peers_.contains(event.peer); }
   /// True if the peer is in good standing again.

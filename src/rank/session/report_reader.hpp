@@ -141,6 +141,11 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   // These are as in DirectConnections.
   bool send_directly(wire::SendCommand& command, ByteView payload, bool begins_burst);
   std::size_t read_directly(Caller caller, Instant now);
+  /// For a peer that has left, and is in no group.
+  void forget(wire::PeerId peer) {
+    if (pairs_) pairs_->sender().forget(peer);
+    if (direct_) direct_->forget(peer);
+  }
   void answer_directly() {
     run_matcher([&] { direct_->answer(); });
   }

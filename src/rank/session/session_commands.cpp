@@ -204,7 +204,8 @@ bool Session::tell_of_broken_groups() {
 bool Session::tell_of_old_breaks() {
   while (const auto* block = groups_.next_to_tell()) {
     if (!commands_.has_room(sizeof(wire::BreakGroupsCommand))) return false;
-    write(wire::BreakGroupsCommand{.fingerprint = block->fingerprint.value,
+    write(wire::BreakGroupsCommand{.further_blocks = block->further_blocks,
+                                   .fingerprint = block->fingerprint.value,
                                    .first = block->first,
                                    .culprit = block->culprit,
                                    .contexts = block->contexts});

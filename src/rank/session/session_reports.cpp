@@ -102,7 +102,11 @@ void Session::forget_sighting(RequestState& request) {
 void Session::take_peer_report(const wire::PeerReport& report) {
   if (report.kind == wire::ReportKind::acquaintance)
     return peers_.acquaint(report.peer, report.incarnation);
-  if (report.kind == wire::ReportKind::vacancy) return peers_.forget_machine(report.peer.machine);
+  if (report.kind == wire::ReportKind::vacancy) {
+    if (report.peer.slot == wire::no_slot) return peers_.forget_machine(report.peer.machine);
+    reports_.forget(report.peer);
+    return peers_.forget_leaver(report.peer);
+  }
   if (epoch() != Epoch{} && is_rank(report.peer)) {
     const wire::AgentId& agent_id = job_.machines[report.peer.machine.value];
     peers_.acquaint(report.peer, wire::incarnation_of(agent_id, report.peer.slot, 0));

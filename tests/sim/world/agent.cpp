@@ -218,7 +218,7 @@ bool Agent::share_ring(core::SessionId sender, core::SessionId receiver,
 }
 
 void Agent::acquaint(core::SessionId session, const wire::PeerReport& report) {
-  if (report.kind == wire::ReportKind::vacancy)
+  if (report.kind == wire::ReportKind::vacancy && report.peer.slot == wire::no_slot)
     process_of(session).vacancies.push_back(report.peer.machine);
 }
 
