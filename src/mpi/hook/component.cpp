@@ -11,6 +11,7 @@
 #include "mpi/hook/fortran.hpp"
 #include "mpi/hook/ob1.hpp"
 #include "mpi/hook/parameters.hpp"
+#include "mpi/hook/tool_interface.hpp"
 #include "mpi/hook/waiting.hpp"
 #include "mpi/interposition.hpp"
 #include "mpi/io/refusals.hpp"
@@ -74,5 +75,6 @@ extern "C" {
                       .mca_close_component = orrery::mpi::hook::close_component,
                       .mca_register_component_params = orrery::mpi::require_own_version},
     .hookm_mpi_init_top_post_opal = orrery::mpi::hook::prepare_open_mpi,
-    .hookm_mpi_init_bottom = orrery::mpi::hook::mend_open_mpi};
+    .hookm_mpi_init_bottom = orrery::mpi::hook::mend_open_mpi,
+    .hookm_mpi_finalize_top = orrery::mpi::hook::retain_tool_interface};
 }
