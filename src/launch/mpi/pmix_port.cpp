@@ -56,7 +56,10 @@ std::string peek_at(int connection) {
 /// Whether the connection is for libpmix. Any other is closed, or handed to the PMI-1 server.
 bool admit(int connection) {
   Descriptor caller(connection);
-  if (guarding && os::user_at_other_end(connection) != ::geteuid()) {
+  if (const auto user = guarding ? os::user_at_other_end(connection) : ::geteuid();
+      user != ::geteuid()) {
+    // One that has hung up has no owner any more. A rank does that if a signal interrupts it.
+    if (!user) return false;
     if (const auto tell = std::exchange(on_first_stranger, nullptr)) tell();
     return false;
   }
