@@ -13,7 +13,7 @@ One lock at rank 0 would be simpler, but all accesses would queue there, and non
 
 Four ranks on two machines wrote and read 256 KB for 2 s, and locked all of the file at random. None of 27,000 accesses was a torn read, against 6,774 of 170,000 outside atomic mode.
 
-**Cost.** Such a handle takes a window, with its endpoint and thread, and an access that goes around takes a round trip to each member. Once a member is lost, no access goes around any more, since that one may be stopped in the middle of a write under its own lock.
+**Cost.** Such a handle takes a window, with its endpoint and thread, and an access that goes around takes a round trip to each member. Once a member is lost, no access goes around any more, since that one may be stopped in the middle of a write under its own lock. It fails once it has waited 2 s for a program's.
 If it was lost while it went around, the others' accesses in atomic mode fail for good on that handle.
 
 **Test.** The case of this name. It also reads in the middle of a write, under several kinds of lock.

@@ -16,9 +16,6 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using Taken = tl::expected<RaisedLocks, int>;
 
-/// A lost rank that still runs has this long to give up its lock.
-constexpr auto patience = 2s;
-
 /// A waiter that has missed a free lock this often may be stopped, and is overtaken.
 constexpr int chances_of_a_waiter = 20;
 
@@ -201,15 +198,13 @@ std::vector<Rank> lost_ranks() {
                                              : std::vector<Rank>();
 }
 
+/// A program's lock on the whole file hides the marks, and may be a lost rank's unless that is
+/// dead.
 bool is_a_lost_ranks(const FileLock& lock) {
   return std::ranges::any_of(lost_ranks(), [&](Rank rank) {
-    return find_obstacle(mark_of(rank, lock), F_GETLK, lock.type).has_value();
+    const auto found = find_obstacle(mark_of(rank, lock), F_GETLK, lock.type);
+    return found && !(is_a_programs(*found) && pml::Messenger::instance->has_died(rank));
   });
-}
-
-void pause() {
-  opal_progress();
-  std::this_thread::sleep_for(100us);
 }
 
 /// A program's lock doesn't count against a handle, as it may be this rank's own that is awaited.
@@ -220,7 +215,7 @@ bool is_held(const FileLock& lock) {
 
 /// After a loss, both the waiter and the holder may be stopped.
 void give_way(const FileLock& lock, Clock::time_point doubtful_from) {
-  for (int chances = 0; chances < chances_of_a_waiter; pause()) {
+  for (int chances = 0; chances < chances_of_a_waiter; pause_between_tries()) {
     if (!meets_a_sign(lock)) return;
     if (Clock::now() >= doubtful_from && !lost_ranks().empty()) return;
     if (!is_held(lock)) ++chances;
@@ -246,7 +241,7 @@ Taken await_lock(const FileLock& lock, OpenFileLocks& open_file_locks, MPI_Comm 
                  Clock::time_point doubtful_from) {
   for (;;) {
     set(sign_of_waiters(lock), F_OFD_SETLK, F_RDLCK);
-    pause();
+    pause_between_tries();
     if (Taken taken = try_lock(lock, open_file_locks); !is_busy(taken)) return taken;
     if (Clock::now() >= doubtful_from && is_a_lost_ranks(lock)) {
       pml::Messenger::instance->note_report(comm, MPI_PROC_NULL, pml::some_collective_tag);
@@ -270,8 +265,13 @@ bool unlock_side_file(const FileLock& lock) {
 
 }  // namespace
 
+void pause_between_tries() {
+  opal_progress();
+  std::this_thread::sleep_for(100us);
+}
+
 Taken take_lock(const FileLock& lock, MPI_Comm comm) {
-  const auto doubtful_from = Clock::now() + patience;
+  const auto doubtful_from = Clock::now() + patience_after_a_loss;
   if (lock.side_descriptor >= 0) {
     if (Taken first = lock_in_turn(in_side_file(lock), comm, doubtful_from); !first) return first;
   }

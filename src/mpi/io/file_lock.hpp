@@ -7,6 +7,7 @@
 
 #include <fcntl.h>
 
+#include <chrono>
 #include <cstdint>
 #include <tl/expected.hpp>
 #include <vector>
@@ -14,6 +15,9 @@
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::io {
+
+/// A lost rank that still runs has this long to give up its lock.
+inline constexpr std::chrono::seconds patience_after_a_loss{2};
 
 /// What a handle's lock does about one that another process has set by itself. It may go around
 /// that only while something else keeps the handle's members apart.
@@ -47,6 +51,8 @@ struct FileLock {
 
 /// The program's own locks for reading, which are locks for writing while ours is held.
 using RaisedLocks = std::vector<FileLock>;
+
+void pause_between_tries();
 
 /// Fails with one of MPI's errors. A loss counts as reported on that communicator.
 tl::expected<RaisedLocks, int> take_lock(const FileLock& lock, MPI_Comm comm);

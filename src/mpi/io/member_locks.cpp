@@ -69,23 +69,29 @@ void free_member_locks(const ompio_file_t& state) {
   if (entry && entry.mapped().all_have_it) ompi_win_free(entry.mapped().window);
 }
 
-/// After a loss, a member's lock can't be had any more, and the access waits for the program's.
+/// A lost member's lock can't be had, so the program's must then go away soon.
 int under_member_locks(const ompio_file_t& state,
                        const std::function<int(AtProgramsLock)>& access) {
   using enum AtProgramsLock;
   const auto locks = locks_of(state);
   if (!locks) return access(wait);
   if (locks->window == nullptr) return access(go_around);
-  const auto under_own_lock = [&](AtProgramsLock conduct) {
+  const auto under_own_lock = [&] {
     return under_locks(locks->window, MPI_LOCK_SHARED, state.f_rank, state.f_rank + 1,
-                       [&] { return access(conduct); })
+                       [&] { return access(fail); })
         .value_or(pml::error_of_loss);
   };
-  const int outcome = under_own_lock(locks->all_have_it ? fail : wait);
-  if (outcome != held_by_a_program) return outcome;
-  const auto under_all = under_locks(locks->window, MPI_LOCK_EXCLUSIVE, 0, state.f_size,
+  const auto deadline = std::chrono::steady_clock::now() + patience_after_a_loss;
+  if (const int outcome = under_own_lock(); outcome != held_by_a_program) return outcome;
+  if (locks->all_have_it) {
+    const auto outcome = under_locks(locks->window, MPI_LOCK_EXCLUSIVE, 0, state.f_size,
                                      [&] { return access(go_around); });
-  return under_all ? *under_all : under_own_lock(wait);
+    if (outcome) return *outcome;
+  }
+  for (; std::chrono::steady_clock::now() < deadline; pause_between_tries()) {
+    if (const int outcome = under_own_lock(); outcome != held_by_a_program) return outcome;
+  }
+  return pml::error_of_loss;
 }
 
 }  // namespace orrery::mpi::io

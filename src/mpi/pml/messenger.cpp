@@ -391,6 +391,11 @@ std::vector<Rank> Messenger::lost_ranks() {
   return peers_->lost_ranks();
 }
 
+bool Messenger::has_died(Rank rank) {
+  const Visit visit(*this);
+  return peers_->has_died(rank);
+}
+
 bool Messenger::divided(std::span<const Rank> ranks) {
   const Visit visit(*this);
   take_news();

@@ -103,6 +103,7 @@ class Messenger {
 
   // As in `Peers`.
   std::vector<Rank> lost_ranks();
+  bool has_died(Rank rank);
   bool divided(std::span<const Rank> ranks);
   Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
 

@@ -171,6 +171,7 @@ void Peers::adopt(std::span<const Loss> losses, News& news) {
 }
 
 void Peers::lose(Loss loss, News& news) {
+  if (loss.cause == Cause::peer_died) dead_.insert(loss.rank);
   if (is_lost(loss.rank)) return;
   lost_[loss.rank.value] = any_lost_ = news.losses = true;
   news.verdicts.push_back(loss);

@@ -65,6 +65,8 @@ class Peers {
   News take_news(std::vector<Loss> adopted);
 
   [[nodiscard]] bool is_lost(Rank rank) const { return lost_[rank.value]; }
+  /// Unlike one that is only stopped or cut off.
+  [[nodiscard]] bool has_died(Rank rank) const { return dead_.contains(rank); }
   [[nodiscard]] bool any_lost() const { return any_lost_; }
   [[nodiscard]] std::vector<Rank> lost_ranks() const;
   /// Those that are lost to this rank or, by hearsay, to another.
@@ -116,6 +118,7 @@ class Peers {
   const Endpoint& endpoint_;
   Group world_;
   std::vector<bool> lost_;
+  std::set<Rank> dead_;
   bool any_lost_ = false;
   bool isolated_ = false;  ///< The others have given up this rank.
   /// In each pair, the first rank has said that it has lost the second.
