@@ -13,6 +13,13 @@ constexpr Duration machine_slack = 5s;
 /// The same after a second signal.
 constexpr Duration last_slack = 1s;
 
+bool has_both_families(const MeetingPoint& listeners) {
+  const auto is_ipv4 = [](const Descriptor& listener) {
+    return os::local_address(listener).map(os::is_ipv4) == true;
+  };
+  return std::ranges::any_of(listeners, is_ipv4) && !std::ranges::all_of(listeners, is_ipv4);
+}
+
 int run_machine(const JobPlan& plan, const LocalMachine& machine, Descriptor hub,
                 const wire::NetworkAddress& meeting_address) {
   SingletonWatcher watcher = SingletonWatcher::start(plan, machine.id);
@@ -78,6 +85,8 @@ Outcome<> Coordinator::start_machines() {
     meeting_point_ = std::move(*listeners);
     meeting_address = os::local_address(meeting_point_.front());
     if (!meeting_address) return tl::unexpected(meeting_address.error());
+    // Which of them the others reach is not known yet, so the agent's port is taken at all.
+    if (has_both_families(meeting_point_)) meeting_address->host = {};
   }
   for (const LocalMachine& machine : plan_.local_machines) {
     if (auto started = start_machine(machine, *meeting_address); !started) return started;

@@ -106,9 +106,21 @@ tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine,
   auto table = wire::JobTable::decode(answer->body);
   if (!table) return failed(table.error());
   if (table->machines.size() != join.machines) return failed("the meeting gave a wrong table");
-  const bool has_moved = alternative && table->machines[machine.value].address == join.alternative;
-  return Seat{std::move(has_moved ? *alternative : opened->first), std::move(*table),
-              std::move(*hub)};
+  const wire::NetworkAddress chosen = table->machines[machine.value].address;
+  if (alternative && chosen == join.alternative)
+    return Seat{std::move(*alternative), std::move(*table), std::move(*hub)};
+  const auto is_chosen = [&](const wire::NetworkAddress& contact) {
+    return contact.host == chosen.host;
+  };
+  if (!plan.listen && bootstrap::is_wildcard(reachable) &&
+      std::ranges::any_of(plan.contacts, is_chosen)) {
+    // The port was held at all addresses, and the agent needs only this one.
+    opened->first = {};
+    auto narrowed = bootstrap::AgentPost::open(chosen);
+    if (!narrowed) return failed(narrowed.error());
+    opened->first = std::move(*narrowed);
+  }
+  return Seat{std::move(opened->first), std::move(*table), std::move(*hub)};
 }
 
 Outcome<wire::JobTable> fetch_table(const Descriptor& agent) {

@@ -6,7 +6,7 @@
 
 **Cause.** Since 79451d34, Coordinator::start_machines in src/launch/coordinator.cpp gives the agent the wildcard address if the meeting has both families.
 
-**Fix.** Machine 0 opens sockets at one address of each family, [as the others do](../launch/machine-without-ipv6-loses-a-peer-that-has-both.md), and keeps those that the hub chooses.
+**Fix.** Machine 0 holds its port at all addresses only during the meeting, and then opens it anew at the one that the hub has chosen. Offering one address of each family, as the others do, [failed](../launch/machine-0-takes-an-address-of-its-name-that-nobody-reaches.md).
 
 **Cost.** None.
 
