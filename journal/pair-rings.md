@@ -76,7 +76,7 @@ The threads of one endpoint share that lock, so their rates don't add up.
 Writing the count of messages that are with the agent into each record would spare that sender its wait. It was rejected, because such a send would succeed while an earlier one can still fail.
 
 `agent-frozen-by-a-burst-of-peer-news` failed once on overloaded cores, and passed when it was next run. Its receiver makes no call, and so the rings do little there. Read from the code, the first news of a loss has the matcher index a million
-waiting receives under the session's lock, and the timed send waits for that lock. This was not measured, and is not changed.
+waiting receives under the session's lock, and the timed send waits for that lock. That has since been [measured and bounded](bugs/matching/message-is-late-beside-two-million-receives.md).
 
 [The path of a small message](the-path-of-a-small-message.md) and [long messages](long-messages-through-rings.md) have pages of their own.
 

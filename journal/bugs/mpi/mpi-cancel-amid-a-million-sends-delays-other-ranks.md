@@ -13,5 +13,8 @@ With the other ranks' receives posted ahead and their buffers observed, the late
 
 **Cost.** In a queue of more than 64 places, a receive can still take a message whose recall has arrived and waits. That cancel fails, as if it had come later. The agent is as busy as before, for 200 ms or more.
 
-**Test.** `ManyRecalls.OneFromTheMiddleCostsTheAgentNothingAndNothingWaitsForIt`, in simulated time. The case of this name times `MPI_Recv` in a rank that yields its core, and **is still open**. After the fix it gave 15 to 36 ms in 7 of 15 jobs, and 245 to 895 ms in the rest.
+**Test.** `ManyRecalls.OneFromTheMiddleCostsTheAgentNothingAndNothingWaitsForIt`, in simulated time. The case of this name times `MPI_Recv` in a rank that yields its core. After that fix it gave 15 to 36 ms in 7 of 15 jobs, and 245 to 895 ms in the rest.
 In the one of those that was looked into, the delay grew by some milliseconds with each message, which suggests a rank that gets one turn for each time slice of the busy agent.
+
+The search has since moved into the receiving rank's matcher, where it was one step again, and 2 of 16 jobs gave 223 and 239 ms. That is as long as the step took, so the yielding rank had probably shared its core.
+With [the step cut to under 20 ms](mpi-cancel-amid-a-million-sends-holds-up-its-receiver.md), 27 jobs on a busy host gave 16 ms at most.

@@ -21,6 +21,7 @@ And a second sender, whose messages all came later, would get none. So while 256
 What is left is the agents' work for each collection, of which no part stands out in a profile.
 
 **Cost.** A rank with that many payloads left behind has seven eighths of its budget for new messages. `MatcherStatus` has a further word, so the wire is version 13.
+Receives that are all posted at once gain nothing, and pay for the collections: 600,000 of 8 B took 1.4 to 1.8 s against 1.0 to 1.1, in order or at random. In windows of 64, 400,000 took 0.4 to 0.5 s against 1.5 to 1.7.
 A budget that is full of messages which stay unreceived leaves no room, and other messages are then still fetched one by one, as the contract says.
 
 **Test.** The case of this name, [that of the collectives](streams-of-small-collectives-slow-a-hundredfold.md), and `ReadAhead.*` for the native interface, in the simulation.
