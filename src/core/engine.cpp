@@ -71,6 +71,7 @@ void Engine::flush(bool bare_acknowledgements) {
     finish_requested_ = false;
     detector_.finish();
   }
+  links_.replace_backed_off_connections();
   links_.flush(bare_acknowledgements);
   detector_.flush();
   backpressure_.flush();

@@ -58,6 +58,7 @@ struct Carried {
   std::uint64_t delivered = 0;
   std::uint64_t received = 0;
   bool has_undelivered = false;
+  bool backs_off = false;  ///< A packet has been repeated in vain, and waits for its next try.
 };
 
 /// These stay the same for as long as the network exists.

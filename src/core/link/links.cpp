@@ -12,6 +12,8 @@ constexpr std::size_t least_turns = 16;
 constexpr std::size_t ticks_for_all_turns = 32;
 /// In a job that ends all at once, nobody is left in its last barrier by then.
 constexpr std::size_t ticks_before_turns = 30;
+/// On a longer link, a new connection may not fit into the lull between two harmless cuts.
+constexpr Duration longest_trip_for_early_redials = 50ms;
 
 }  // namespace
 
@@ -151,6 +153,30 @@ void Links::replace(Machine& machine, const wire::AgentId& successor) {
   machine.clock = {};
   machine.departures = {};
   machine.link = {.state = LinkState::lost, .listed = machine.link.listed};
+}
+
+/// An acknowledgement that nobody waits for is not timed, so a cut can leave it in TCP's back-off
+/// for seconds, ahead of the next transfer. An idle link is not redialled for that, as a new
+/// connection is timed. Once something waits for the stream, that is timed anyway.
+bool Links::wakes_in_back_off(const Machine& machine) {
+  const Link& link = machine.link;
+  if (link.quiet_ticks < Stall::first_redial / tick_interval) return false;
+  const bool is_awaited = link.stream.awaits_acknowledgement() ||
+                          (link.acknowledgement == Urgency::awaited && !link.probe.is_under_way);
+  return is_awaited && link.connection == ConnectionState::up && link.unacknowledged_for == 0ns &&
+         machine.lease.fresh(environment_.now) && machine.has_live_members() &&
+         machine.lease.round_trip_with_queues() <= longest_trip_for_early_redials &&
+         environment_.network.carried_in_stream(machine.id).backs_off;
+}
+
+void Links::replace_backed_off_connections() {
+  // The end of a connection may list further machines.
+  for (std::size_t index = 0; index < listed_.size(); ++index) {
+    Machine& machine = *listed_[index];
+    if (!wakes_in_back_off(machine)) continue;
+    reconnect(machine);
+    machine.link.stall.note_silence();
+  }
 }
 
 void Links::flush(bool bare_acknowledgements) {

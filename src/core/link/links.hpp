@@ -135,6 +135,8 @@ class Links {
     if (!std::exchange(machine.link.listed, true)) listed_.push_back(&machine);
   }
 
+  /// Before a round's last `flush`. It may end connections, and the observer hears of that.
+  void replace_backed_off_connections();
   /// Sends what has been written. An acknowledgement goes alone only if `bare_acknowledgements`.
   void flush(bool bare_acknowledgements);
   [[nodiscard]] bool owes_acknowledgements() const { return !listed_.empty(); }
@@ -165,6 +167,7 @@ class Links {
   [[nodiscard]] bool dials(const Machine& machine) const;
   void end_epoch(Machine& machine, std::uint32_t next_epoch);
   void list_or_defer(Machine& machine);
+  bool wakes_in_back_off(const Machine& machine);
   bool exchange_evictions(Machine& machine);
   bool resume(Machine& machine, const wire::Hello& hello);
 

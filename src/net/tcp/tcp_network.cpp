@@ -188,7 +188,7 @@ bool TcpNetwork::link_is_fast(wire::MachineId machine) {
 
 core::Carried TcpNetwork::carried_in_stream(wire::MachineId machine) {
   const os::Flow flow = os::Flow::of(control_of(machine).socket);
-  return {flow.delivered, flow.received, flow.has_undelivered};
+  return {flow.delivered, flow.received, flow.has_undelivered, flow.is_unheard};
 }
 
 void TcpNetwork::open_lanes(wire::MachineId machine) {

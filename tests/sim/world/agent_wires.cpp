@@ -117,7 +117,8 @@ bool Agent::dial_is_unheard(wire::MachineId machine) {
 
 core::Carried Agent::carried_in_stream(wire::MachineId machine) {
   const Socket& socket = *wires_[machine].control;
-  return {socket.acknowledged_bytes, socket.other->delivered_bytes, !socket.outgoing.empty()};
+  return {socket.acknowledged_bytes, socket.other->delivered_bytes, !socket.outgoing.empty(),
+          socket.back_off > 0ns};
 }
 
 std::uint64_t Agent::received_on_lanes(wire::MachineId machine) {
