@@ -245,5 +245,32 @@ TEST(Fairness, EagerPayloadsOpenTheWindowThatTheyWaitFor) {
   }
 }
 
+/// The later halos meet what the receiver has fetched. On the fast link, that must not hold it up.
+TEST(Fairness, HalosPassTheBurstsOfManyMachinesOnLongLinks) {
+  for (const auto& [others, messages, rate] :
+       {std::tuple<std::size_t, int, std::uint64_t>{8, 256, gigabit},
+        {64, 32, gigabit},
+        {64, 128, 100 * gigabit}}) {
+    Ports world(others + 1, 1, rate, 5ms);
+    for (std::size_t from = 1; from <= others; ++from) {
+      for (int count = 0; count < messages; ++count) world.transfer(from, 0, 8 * kibibyte);
+    }
+    world.send_halos(1, 0);
+    world.expect_all_to_end();
+  }
+}
+
+/// The first window is smaller than one payload, and these are not in the send pool.
+TEST(Fairness, EnvelopesWaitForNoRoomThatTheirPayloadsWillNotUse) {
+  Ports world(70, 1, 10 * gigabit, 1500us);
+  for (int count = 0; count < 40; ++count) {
+    world.rank(0).send(
+        world.rank(1).id(),
+        {.length = 64 * kibibyte, .tag = late, .protocol = Protocol::eager, .pooled = false});
+  }
+  EXPECT_EQ(world.outcome(world.transfer(0, 1, 16, halo), 40ms), Cause::none);
+  world.expect_all_to_end();
+}
+
 }  // namespace
 }  // namespace orrery::sim

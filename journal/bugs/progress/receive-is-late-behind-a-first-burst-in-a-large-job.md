@@ -1,8 +1,15 @@
-# A receive is late behind a first burst in a large job
+# A receive was late behind a first burst in a large job
 
-**Open.** `simulate --machines 70 --seed 3004` has two late transfers, the worse at 1.11 of its bound. None of 479 other seeds of that size had one. No fault is near.
+**How it showed.** `simulate --machines 70 --seed 3004` had two late transfers, the worse at 1.11 of its bound. None of 479 other seeds of that size had one. No fault was near.
+A rank sent some thirty messages of 64 KB to a machine that it had never met, and their envelopes left one in each round trip.
 
-A rank sends some thirty messages of 64 KB to a machine that it has never met, and most have no receive. The receives end about 3 ms later for each send in front of theirs, which is one round trip.
-So the likely cause is that payloads which nobody waits for go one at a time, through the small window of a large job, instead of staying behind. No fix has been tried.
+**Found by.** The simulation.
 
-**Test.** `tests/cases/progress/receive-is-late-behind-a-first-burst-in-a-large-job`.
+**Cause.** The sends wished to be eager, so each waited until the stream's window had room for its payload. In a large job the first window is smaller than that, so it had to be empty.
+But the payloads were not in the send pool, and stayed behind after all. The envelopes alone never filled the window, so it never grew.
+
+**Fix.** A message whose payload the agent doesn't have in hand waits only for room for its envelope, as those do that stay behind for other reasons.
+
+**Cost.** None measured.
+
+**Test.** The case of this name, and `Fairness.EnvelopesWaitForNoRoomThatTheirPayloadsWillNotUse`, which doesn't depend on a seed.

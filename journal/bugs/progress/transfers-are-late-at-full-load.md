@@ -45,6 +45,18 @@ a path may have come to be shared. A later run of it, beside builds, had 12. Lon
 So most of what is left is the agents' wait behind the ranks. No variant holds in both runs, and none was taken: a nicer rank gives way to every other process on a shared host, and cannot take that back.
 Longer windows would lengthen the queue in front of halos on a slow link.
 
+**A third attempt** listed every transfer near its bound. In one run all five late ones were [buffer-only sends whose copies met fresh pages](buffer-only-send-is-late-in-fresh-pages.md), which is mended, and so is [the order of a machine's blocks](block-that-lags-is-late-behind-a-later-burst.md).
+These are alternating runs of 15 s, on four cores of their own on a busy 32-core EPYC, where raw TCP moved 1 GB/s:
+
+| | Late transfers | The worst, over its bound |
+|---|---|---|
+| Before | 2, 2, 0 | 1.04, 1.10, 0.95 |
+| With both | 0, 0, 2 | 0.99, 0.79, 1.28 |
+
+So the case now holds in some runs, and not in all. What is left are blocks of 4 MB and now and then a halo, a few at the same moment.
+
+On that host `orrery bench deadline --case stream` with no spare core took 0.39 to 0.65 of its bound in six runs, before either change. Bursts of 24,000 halos of 744 B each way between two machines took 42 to 72 ms, of 134 allowed.
+
 **Why it is open.** The bound gives every link the rate of a lone TCP connection, all at once, and the cores are saturated. Allowing more delay at all times would make halos late on a slow link.
 
 **Test.** The case of this name, which is expected to fail.

@@ -31,6 +31,16 @@ constexpr std::uint64_t wide_window_bytes = 512 * kibibyte;
 constexpr Duration link_look_interval = 1ms;
 /// How far the stream of a long link may run ahead of its connection.
 constexpr std::size_t most_unsent_bytes = 64 * kibibyte;
+/// In a job of so many, all first windows on long links fill a port of 1 Gbit/s for 50 ms at most.
+constexpr std::size_t most_trusted_machines = 4;
+
+/// On a long link the first window is wide enough for a lone sender, and many of those together
+/// would fill a port. So what is past a machine's share stays behind, for the receiver to pace.
+bool is_past_share(const CongestionWindow& window, std::uint64_t length, std::size_t machines) {
+  return machines > most_trusted_machines && window.round_trip() > long_round_trip &&
+         length >= LengthTally::step &&
+         window.used_bytes() + length > unasked_share(machines) + window.proven_bytes();
+}
 
 /// A long link gets its first window on trust, though it may be a slow one. No answer or
 /// acknowledgement can pass what is in the stream, so operations wait in their lines instead.
@@ -217,6 +227,7 @@ bool Sender::has_room(const Machine& machine, const Route& route, const Outgoing
     if (envelope == nullptr) return operation.proposal() != Protocol::eager;
     const Line& line = *find_line(route, operation.report.peer.slot);
     if (line.declined || !with_payload || operation.abandoned) return true;
+    if (operation.endpoint == nullptr || bytes_in_hand(operation, {}).empty()) return true;
     if (!operation.automatic) return envelope->proposal != Protocol::eager;
     return route.is_backed_up(environment_.now) || length > unasked_share(directory_.job_size());
   };
@@ -393,7 +404,7 @@ void Sender::append(Machine& machine, const Outgoing& operation, Frame frame, By
 }
 
 /// The operation's whole buffer if that can be had without a copy, and otherwise nothing.
-ByteView Sender::bytes_in_hand(const Outgoing& operation, ByteView copy) {
+ByteView Sender::bytes_in_hand(const Outgoing& operation, ByteView copy) const {
   if (copy.size() == operation.buffer.length) return copy;
   return environment_.host.pooled(*operation.endpoint->session, operation.buffer);
 }
@@ -448,6 +459,11 @@ void Sender::append_envelope(Machine& machine, const Route& route, const Line& l
     collectable = 1;
   } else if (operation.automatic && is_in_the_way(route, envelope.length) &&
              !grace_of(operation).lasts(environment_.now)) {
+    envelope.proposal = Protocol::pipeline;
+    collectable = 1;
+  }
+  if (operation.automatic && envelope.proposal == Protocol::eager &&
+      is_past_share(route.window, envelope.length, directory_.job_size())) {
     envelope.proposal = Protocol::pipeline;
     collectable = 1;
   }

@@ -330,7 +330,7 @@ class Sender {
                        ByteView copy, HeldLine::Manner manner);
   template <typename Frame>
   void append(Machine& machine, const Outgoing& operation, Frame frame, ByteView bytes);
-  ByteView bytes_in_hand(const Outgoing& operation, ByteView copy);
+  [[nodiscard]] ByteView bytes_in_hand(const Outgoing& operation, ByteView copy) const;
   void trace(wire::Milestone milestone, const Outgoing& operation) const;
 
   // In sender_backpressure.cpp.

@@ -37,6 +37,8 @@ class CongestionWindow {
   }
   [[nodiscard]] std::uint64_t window_bytes() const { return window_bytes_; }
   [[nodiscard]] std::uint64_t used_bytes() const { return used_bytes_; }
+  /// How much has been under way at once since the last rest, and has met no long wait.
+  [[nodiscard]] std::uint64_t proven_bytes() const { return proven_bytes_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
   /// Before `take`. After a rest, others may be about to use the link too, so the window that was
@@ -46,6 +48,7 @@ class CongestionWindow {
     woken_at_ = now;
     if (!rested) return;
     usual_queue_ = {};
+    proven_bytes_ = 0;
     window_bytes_ = std::exchange(has_run_, true)
                         ? std::min(window_bytes_, fresh_window(round_trip))
                         : fresh_window(round_trip);
@@ -83,6 +86,7 @@ class CongestionWindow {
     if (turnaround < round_trip_ / 2)
       window_bytes_ = std::min(window_bytes_, fresh_window(turnaround));
     round_trip_ = std::min(round_trip_, turnaround);
+    if (used_bytes_ >= proven_bytes_ && !is_late(turnaround, round_trip_)) proven_bytes_ += bytes;
     resize(bytes, turnaround, round_trip_, reserve);
   }
 
@@ -175,6 +179,7 @@ class CongestionWindow {
   Limits limits_;
   std::uint64_t window_bytes_ = limits_.first_bytes;
   std::uint64_t used_bytes_ = 0;
+  std::uint64_t proven_bytes_ = 0;
   Duration round_trip_{};
   Duration usual_queue_{};
   RateMeter rate_;

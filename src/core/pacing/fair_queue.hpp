@@ -4,16 +4,14 @@
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
-#include <functional>
 #include <tuple>
-#include <vector>
 
 #include "base/pool.hpp"
 
 namespace orrery::core {
 
-/// So none waits for more of another's bytes than it has itself, and none starves. Those of equal
-/// length keep their order.
+/// So none ends later than it would if all shared, and none starves. Those of equal length keep
+/// their order.
 class FairQueue {
  public:
   struct Place {
@@ -23,6 +21,10 @@ class FairQueue {
 
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
   [[nodiscard]] std::size_t size() const { return waiting_.size(); }
+  /// How many would be under way if all shared. That includes those that have been served early.
+  [[nodiscard]] std::size_t sharers() const {
+    return empty() ? 0 : std::max(size(), sharers_.size());
+  }
   [[nodiscard]] PoolIndex front() const { return waiting_.begin()->index; }
   [[nodiscard]] Place place_of_front() const { return waiting_.begin()->place; }
 
@@ -31,8 +33,7 @@ class FairQueue {
     const auto cost = static_cast<double>(length + handling_bytes);
     const Place place{share_ + cost, ++pushed_};
     waiting_.insert({place, cost, index});
-    sharers_.push_back(place.end);
-    std::ranges::push_heap(sharers_, std::greater{});
+    sharers_.insert(place.end);
     return place;
   }
 
@@ -41,6 +42,16 @@ class FairQueue {
     waiting_.erase(waiting_.begin());
     share_out(entry.cost);
     return entry.index;
+  }
+
+  /// The front has had so much, and keeps its place. False, with nothing done, unless that leaves
+  /// some of its length.
+  bool serve_in_part(std::uint64_t bytes) {
+    double& cost = waiting_.begin()->cost;
+    if (static_cast<double>(bytes + handling_bytes) >= cost) return false;
+    cost -= static_cast<double>(bytes);
+    share_out(static_cast<double>(bytes));
+    return true;
   }
 
   /// Brings the first that is `wanted` to the front, which changes its place. False if there is
@@ -57,7 +68,12 @@ class FairQueue {
     return true;
   }
 
-  void erase(Place place) { waiting_.erase(Entry{place, 0, 0}); }
+  /// From now on it counts as having been only as long as what it has had.
+  void erase(Place place) {
+    const auto entry = waiting_.extract(Entry{place, 0, 0});
+    if (!entry || !sharers_.extract(place.end)) return;
+    if (const double end = place.end - entry.value().cost; end > share_) sharers_.insert(end);
+  }
 
  private:
   /// What any transfer costs beside its payload.
@@ -65,7 +81,7 @@ class FairQueue {
 
   struct Entry {
     Place place;
-    double cost;
+    mutable double cost;  ///< Of what it has yet to be served.
     PoolIndex index;
 
     bool operator<(const Entry& other) const {
@@ -82,21 +98,20 @@ class FairQueue {
   void share_out(double bytes) {
     while (!sharers_.empty()) {
       const auto count = static_cast<double>(sharers_.size());
-      const double to_next_end = (sharers_.front() - share_) * count;
+      const double to_next_end = (*sharers_.begin() - share_) * count;
       if (to_next_end > bytes) {
         share_ += bytes / count;
         return;
       }
       bytes -= to_next_end;
-      share_ = sharers_.front();
-      std::ranges::pop_heap(sharers_, std::greater{});
-      sharers_.pop_back();
+      share_ = *sharers_.begin();
+      sharers_.erase(sharers_.begin());
     }
   }
 
   absl::btree_set<Entry> waiting_;
-  std::vector<double> sharers_;  ///< A heap of the ends of those that are ideally under way.
-  double share_ = 0;             ///< The bytes that one would have had, had it always been there.
+  absl::btree_multiset<double> sharers_;  ///< The ends of those that are ideally under way.
+  double share_ = 0;  ///< The bytes that one would have had, had it always been there.
   std::uint64_t pushed_ = 0;
 };
 

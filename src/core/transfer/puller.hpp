@@ -144,7 +144,6 @@ class Puller final : CopyClient {
   struct Queued {
     FairQueue::Place place;
     bool in_stream;
-    std::uint64_t length;  ///< Of the turn by which it has queued.
   };
 
   /// Transfers with the same ends and way are congested together.
@@ -183,7 +182,8 @@ class Puller final : CopyClient {
     [[nodiscard]] bool comes_in_stream() const;
     /// Whether it would have gone eagerly, had the stream had room.
     [[nodiscard]] bool takes_one_turn() const;
-    [[nodiscard]] std::uint64_t length_of_turn(std::uint64_t slice_bytes) const;
+    /// By which it queues: all that is left for the lanes, or one slice of the stream.
+    [[nodiscard]] std::uint64_t length_in_line() const;
     [[nodiscard]] Ends ends() const {
       return {pull.endpoint->id, pull.report.peer.machine, comes_in_stream()};
     }
@@ -209,7 +209,8 @@ class Puller final : CopyClient {
     std::uint64_t length;
   };
 
-  /// Transfers take turns slice by slice, short ones sooner, which shares the link max-min fairly.
+  /// Transfers are asked for in the order in which they would end if all shared the link. If they
+  /// did share it, one that had fallen a little behind would have to share with all that came next.
   /// Small ones have their own queue and window, and come back in the control stream, so no block
   /// delays them.
   struct Route {
@@ -245,6 +246,13 @@ class Puller final : CopyClient {
 
   static constexpr int most_fruitless_connections = 3;
 
+  /// The sum of some routes' small windows.
+  struct SmallLoad {
+    std::uint64_t used_bytes = 0;
+    std::uint64_t proven_bytes = 0;
+    std::size_t sources = 0;
+  };
+
   Route& route_from(wire::MachineId machine);
   [[nodiscard]] bool keeps_a_drop_waiting(const Route& route) const;
   void watch_lanes(Machine& machine, Route& route, Duration elapsed);
@@ -258,12 +266,14 @@ class Puller final : CopyClient {
   static void end_turn(Route& route, Transfer& transfer);
   void withdraw_turn(Transfer& transfer);
   bool can_ask(const Machine& machine) const;
-  void take_small_turns(Machine& machine, Route& route);
+  SmallLoad small_load_of_long_links();
+  void take_small_turns(Machine& machine, Route& route, std::optional<SmallLoad>& load);
   bool may_take_large_turn(Route& route);
   bool take_large_turn();
   void probe(Machine& machine, Route& route);
   void serve(Machine& machine, Route& route, FairQueue& turns, std::uint64_t most);
-  void ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most);
+  /// Returns the slice's length.
+  std::uint64_t ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most);
   bool would_get_stuck(const Route& route, const Transfer& transfer) const;
   [[nodiscard]] static bool is_congested(const Transfer& transfer);
   void resume_congested();

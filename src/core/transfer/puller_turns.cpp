@@ -36,11 +36,10 @@ bool Puller::Transfer::takes_one_turn() const {
   return pull.target.length <= eager_limit;
 }
 
-/// All that take several more turns count as equally long, since their slices are.
-std::uint64_t Puller::Transfer::length_of_turn(std::uint64_t slice_bytes) const {
+std::uint64_t Puller::Transfer::length_in_line() const {
   if (confirmation == Confirmation::asked) return 0;
   return std::max(std::min(pull.target.length, eager_limit),
-                  std::min(pull.target.length - asked, slice_bytes));
+                  comes_in_stream() ? 0 : pull.target.length - asked);
 }
 
 Puller::Range Puller::Transfer::take_range(std::uint64_t most, std::uint64_t longest_on_lane) {
@@ -61,8 +60,9 @@ Puller::Range Puller::Transfer::take_range(std::uint64_t most, std::uint64_t lon
 void Puller::flush() {
   resume_congested();
   if (listed_.empty()) return;
+  std::optional<SmallLoad> load;
   for (std::size_t index = 0; index < listed_.size(); ++index) {
-    take_small_turns(*listed_[index], route_from(listed_[index]->id));
+    take_small_turns(*listed_[index], route_from(listed_[index]->id), load);
   }
   ingress_.expire(environment_.now);
   while (take_large_turn()) continue;
@@ -81,9 +81,8 @@ void Puller::give_turn(PoolIndex index) {
   Route& route = route_from(machine.id);
   if (environment_.network.lacks_lanes(machine.id)) transfer.do_without_lanes();
   const bool in_stream = transfer.comes_in_stream();
-  const std::uint64_t length =
-      transfer.length_of_turn(in_stream ? 0 : ingress_.turn_bytes(route.source));
-  transfer.turn = {(in_stream ? route.small : route.large).push(index, length), in_stream, length};
+  FairQueue& turns = in_stream ? route.small : route.large;
+  transfer.turn = {turns.push(index, transfer.length_in_line()), in_stream};
   if (!in_stream && transfer.takes_one_turn()) ++route.short_turns;
   if (!std::exchange(route.listed, true)) listed_.push_back(&machine);
 }
@@ -106,16 +105,43 @@ bool Puller::can_ask(const Machine& machine) const {
          (directory_.is_self(machine) || machine.link.connection == ConnectionState::up);
 }
 
-void Puller::take_small_turns(Machine& machine, Route& route) {
+Puller::SmallLoad Puller::small_load_of_long_links() {
+  SmallLoad load;
+  for (const auto& [id, route] : routes_) {
+    const CongestionWindow& window = route.small_window;
+    if (window.used_bytes() == 0 || window.round_trip() <= long_round_trip) continue;
+    if (directory_[id].lease.ignored()) continue;
+    load.used_bytes += window.used_bytes();
+    load.proven_bytes += window.proven_bytes();
+    ++load.sources;
+  }
+  return load;
+}
+
+/// On a long link, a source that has no more to ask for still holds its part for a long time. So
+/// all of those count, in `load`, which is worked out when it is first needed.
+void Puller::take_small_turns(Machine& machine, Route& route, std::optional<SmallLoad>& load) {
   if (route.small.empty() || !can_ask(machine)) return;
-  const std::uint64_t on_the_wire = machine.lease.round_trip() / 1us * small_bytes_per_microsecond;
-  const std::uint64_t share = (small_window_bytes + on_the_wire) / listed_.size();
+  const Duration round_trip = machine.lease.round_trip();
+  const std::uint64_t used_before = route.small_window.used_bytes();
+  const std::uint64_t on_the_wire = round_trip / 1us * small_bytes_per_microsecond;
+  std::uint64_t share = (small_window_bytes + on_the_wire) / listed_.size();
+  if (round_trip > long_round_trip) {
+    if (!load) load = small_load_of_long_links();
+    // This grows, so it can start from half as much.
+    const std::uint64_t for_all = small_window_bytes + on_the_wire / 2 + load->proven_bytes;
+    const std::uint64_t of_others = load->used_bytes - std::min(load->used_bytes, used_before);
+    const std::uint64_t left = for_all - std::min(for_all, of_others);
+    share = std::min(for_all / listed_.size(),
+                     std::max(left, small_window_bytes / (load->sources + 1)));
+  }
   while (!route.small.empty() && route.small_window.used_bytes() <= share &&
          route.small_window.has_room()) {
     route.small_window.note_round_trip(environment_.now, machine.lease.round_trip());
     route.small_window.wake(environment_.now, route.small_window.round_trip());
     serve(machine, route, route.small, eager_limit);
   }
+  if (load) load->used_bytes += route.small_window.used_bytes() - used_before;
 }
 
 /// If only a short transfer may, that is moved to the front.
@@ -125,7 +151,7 @@ bool Puller::may_take_large_turn(Route& route) {
     return false;
   if (!route.large.promote([&](PoolIndex index) { return transfers_[index].takes_one_turn(); }))
     return false;
-  transfers_[route.large.front()].turn = {route.large.place_of_front(), false, 0};
+  transfers_[route.large.front()].turn = {route.large.place_of_front(), false};
   return true;
 }
 
@@ -159,12 +185,12 @@ void Puller::probe(Machine& machine, Route& route) {
 }
 
 void Puller::serve(Machine& machine, Route& route, FairQueue& turns, std::uint64_t most) {
-  const PoolIndex index = turns.pop();
+  const PoolIndex index = turns.front();
   Transfer& transfer = transfers_[index];
-  // Among many transfers slices shrink, but not below the length by which this one has queued.
-  if (transfer.turn && transfer.turn->length > eager_limit && most > IngressScheduler::probe_bytes)
-    most = std::max(most, std::min(transfer.turn->length, ingress_.turn_bytes(route.source)));
-  end_turn(route, transfer);
+  // Among many transfers slices shrink, but not far, since shorter transfers go first anyway.
+  const std::uint64_t least =
+      std::min(transfer.length_in_line(), ingress_.turn_bytes(route.source));
+  if (least > eager_limit && most > IngressScheduler::probe_bytes) most = std::max(most, least);
   if (!transfer.comes_in_stream() && environment_.network.lacks_lanes(machine.id)) {
     transfer.do_without_lanes();
   } else if (transfer.pull.purpose == Pull::Purpose::write &&
@@ -172,12 +198,19 @@ void Puller::serve(Machine& machine, Route& route, FairQueue& turns, std::uint64
     transfer.failure = Cause::bad_key;
   } else if (is_congested(transfer)) {
     transfer.rests = true;
-    congested_[transfer.ends()].push(index, transfer.length_of_turn(0));
+    congested_[transfer.ends()].push(index, std::min(transfer.length_in_line(), eager_limit));
   } else if (would_get_stuck(route, transfer)) {
     rest(index);
   } else {
-    ask(machine, route, index, most);
+    const std::uint64_t length = ask(machine, route, index, most);
+    if (!turns.serve_in_part(length)) {
+      turns.pop();
+      end_turn(route, transfer);
+    } else if (transfer.wants_more() && !transfer.comes_in_stream()) {
+      return review(index);
+    }
   }
+  withdraw_turn(transfer);
   review(index);
 }
 
@@ -211,23 +244,24 @@ void Puller::resume_congested() {
   std::erase_if(congested_, [](const auto& entry) { return entry.second.empty(); });
 }
 
-void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most) {
+std::uint64_t Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most) {
   Transfer& transfer = transfers_[index];
   const Pull& pull = transfer.pull;
   Slice slice{
       .transfer = index, .asked_at = environment_.now, .in_stream = transfer.comes_in_stream()};
+  const std::size_t sharers = std::max<std::size_t>(route.large.sharers(), 1);
   const bool has_idle_cores = 2 * transfers_.size() <= environment_.cores_to_lend;
-  slice.range =
-      transfer.take_range(std::min(most, spread_over_lanes(pull.target.length, transfer.asked,
-                                                           route.large.size() + 1, has_idle_cores)),
-                          route.source.longest_slice());
+  slice.range = transfer.take_range(
+      std::min(most,
+               spread_over_lanes(pull.target.length, transfer.asked, sharers, has_idle_cores)),
+      route.source.longest_slice());
 
   wire::FetchFrame fetch{.protocol = Protocol::eager,
                          .slice = {++last_slice_.value},
                          .source = pull.sequence.value,
                          .offset = pull.source_offset + slice.range.offset,
                          .length = static_cast<std::uint32_t>(slice.range.length),
-                         .transfers = static_cast<std::uint32_t>(route.large.size() + 1),
+                         .transfers = static_cast<std::uint32_t>(sharers),
                          .reach = pull.target.length - slice.range.offset};
   if (transfer.confirmation == Confirmation::owed) fetch.confirms = machine.link.connection_mark();
   if (pull.purpose == Pull::Purpose::read) {
@@ -249,6 +283,7 @@ void Puller::ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t 
   slice.fetch_position = machine.link.stream.end();
   route.slices.emplace(fetch.slice, slice);
   links_.stream_to(machine).append(fetch);
+  return slice.range.length;
 }
 
 /// Registers the slice's place if it can, and says in the fetch whether it did.
