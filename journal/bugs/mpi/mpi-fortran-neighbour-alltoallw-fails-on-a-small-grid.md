@@ -8,6 +8,6 @@
 
 **Fix.** The wrapper passes lists of one length, and has the binding's `MPI_Comm_size` give that length. A binding of Orrery's own would have needed the address of `MPI_BOTTOM` that the library was bound to.
 
-**Cost.** A copy of both lists, and one more function in `MPI_Comm_size` for programs with Fortran.
+**Cost.** A copy of both lists, and one more function in `MPI_Comm_size`.
 
 **Test.** The case of this name.

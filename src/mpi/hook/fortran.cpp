@@ -62,10 +62,9 @@ struct NeighbourExchange {
 };
 
 bool wrap_bindings() {
-  static const bool feigns_sizes = wrap_exports({ORRERY_WRAPPER(PMPI_Comm_size, give_size)});
   constexpr const char* persistent =
       OMPI_MAJOR_VERSION < 5 ? "ompix_neighbor_alltoallw_init_f" : "ompi_neighbor_alltoallw_init_f";
-  return feigns_sizes && pml::mend_fortran_waits(bindings) &&
+  return pml::mend_fortran_waits(bindings) &&
          wrap_exports({NeighbourExchange<void*>::of("ompi_neighbor_alltoallw_f"),
                        NeighbourExchange<void*, void*>::of("ompi_ineighbor_alltoallw_f"),
                        NeighbourExchange<void*, void*, void*>::of(persistent)},
@@ -139,7 +138,9 @@ bool is_linked_with_bindings() {
 
 }  // namespace
 
+/// The functions of C are changed now, while no other thread can be in them.
 bool mend_fortran() {
+  if (!wrap_exports({ORRERY_WRAPPER(PMPI_Comm_size, give_size)})) return false;
   if (mend_if_loaded() == Outcome::failed) return false;
   return is_linked_with_bindings() ||
          wrap_exports({ORRERY_WRAPPER(PMPI_Comm_c2f, look_for_bindings),
