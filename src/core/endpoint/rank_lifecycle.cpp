@@ -95,6 +95,8 @@ void RankLifecycle::inherit(const wire::LedgerLine& line) {
     endpoints_.vacate(seat);
     // The launcher may have announced a restart to the agent that died.
     seat.restart_expected = seat.left_under_predecessor = line.state == MemberState::left;
+    if (seat.left_under_predecessor && directory_.is_large_job() && !directory_.is_rank(line.peer))
+      directory_.self().departures.note_tenure({slot, slot}, line.generation);
   } else {
     seat.awaited = true;
     seat.endpoint->owner.process = line.process;
@@ -450,12 +452,18 @@ void RankLifecycle::tell_last_words(const Endpoint& leaver) {
 /// its neighbours will make the whole job look, and must be able to say which ranks had left.
 void RankLifecycle::tell_of_leave(SlotState& seat) {
   if (directory_.is_announced(seat.endpoint->id)) {
+    detector_.announce_departure(seat.member.slot, seat.member.generation);
+    // If the notices leave some out, only a link can tell a machine before the leave has ended.
+    const Machine& self = directory_.self();
+    const bool tells_all =
+        self.departures.ended_tenures().run_count() > directory_.announced_runs(self.id);
+    if (tells_all) directory_.meet_whole_job();
     for (Machine* machine : directory_.met()) {
-      if (!machine->neighbour || machine->link.state != LinkState::dormant) continue;
+      const bool is_witness = machine->neighbour || (tells_all && directory_.in_job(machine->id));
+      if (!is_witness || machine == &self || machine->link.state != LinkState::dormant) continue;
       witnesses_.insert(machine->id);
       links_.want(*machine);
     }
-    detector_.announce_departure(seat.member.slot, seat.member.generation);
   }
   seat.endpoint->leave_notice = links_.tell_all_at_leisure(
       seat.member, [&](const Machine& machine) { return may_tell(seat, machine); });

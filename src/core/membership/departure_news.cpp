@@ -1,5 +1,7 @@
 #include "core/membership/departure_news.hpp"
 
+#include "core/membership/tenure_notice.hpp"
+
 namespace orrery::core {
 namespace {
 
@@ -24,9 +26,7 @@ std::vector<wire::Notice> notices_of(const Departures& departures, const wire::A
   }
   const std::size_t limit = notices.size() + runs;
   departures.ended_tenures().for_each([&](SlotRange range, std::uint16_t tenure) {
-    if (notices.size() == limit) return;
-    notices.push_back({wire::NoticeKind::ended_tenures, 0, tenure,
-                       std::uint32_t{range.last.value} << 16 | range.first.value, subject});
+    if (notices.size() < limit) notices.push_back(notice_of_tenure(range, tenure, subject));
   });
   return notices;
 }

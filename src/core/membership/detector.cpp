@@ -4,6 +4,7 @@
 
 #include "core/membership/absence.hpp"
 #include "core/membership/failed_members.hpp"
+#include "core/membership/tenure_notice.hpp"
 
 namespace orrery::core {
 namespace {
@@ -29,6 +30,28 @@ void backdate_opening(Link& link, Instant now, Instant since) {
   stall.missed = std::max(stall.missed, now - since - stall.length);
   stall.began_at = now;
   if (stall.missed >= Lease::suspicion_age) stall.note_silence();
+}
+
+/// A successor may be met before the news of its predecessor's leavers has come, or has been passed
+/// on. So it tells of them itself, in the pong that introduces it.
+void add_leavers(std::vector<wire::Notice>& notices, const Machine& self) {
+  self.departures.ended_tenures().for_each([&](SlotRange range, std::uint16_t tenure) {
+    if (notices.size() < wire::notices_per_heartbeat)
+      notices.push_back(notice_of_tenure(range, tenure, self.agent_id));
+  });
+}
+
+void settle_departures(DepartureNews& news, Machine& machine, const wire::AgentId& successor,
+                       ByteView notices) {
+  const bool is_next = successor.shares_ledger_with(machine.agent_id) &&
+                       successor.replacements == machine.agent_id.replacements + 1;
+  while (auto notice = take<wire::Notice>(notices)) {
+    if (!is_next || notice->kind != wire::NoticeKind::ended_tenures || notice->subject != successor)
+      continue;
+    notice->subject = machine.agent_id;
+    news.hear_of_tenures(machine, *notice);
+  }
+  news.tell_neighbours(machine);
 }
 
 bool has_overdue_member(const Machine& machine) {
@@ -79,6 +102,8 @@ void Detector::receive(ByteView datagram) {
   Machine* machine = directory_.place_of(heartbeat->sender);
   if (machine == nullptr || directory_.is_self(*machine)) return;
   const bool known = heartbeat->sender == machine->agent_id;
+  if (heartbeat->sender.succeeds(machine->agent_id) && directory_.in_job(machine->id))
+    settle_departures(departure_news_, *machine, heartbeat->sender, datagram);
   if (!incarnation_order_.settle_identity(*machine, *heartbeat)) return;
   // Its predecessor is lost, which those who can't hear the successor have to find out themselves.
   if (!known && machine->neighbour) news_flood_.announce_suspicion(*machine, false);
@@ -188,8 +213,11 @@ void Detector::answer(Machine& machine, const wire::Heartbeat& ping) {
   // At leisure, one exchange of three datagrams renews the leases at both ends.
   const bool ageing = machine.leased_at_leisure() && machine.lease.ageing(environment_.now);
   if ((doubted || ageing) && ping.pong == 0) pong.stamp = heartbeat_writer_.stamp();
-  heartbeat_writer_.send(machine.agent_id.address, pong,
-                         machine.neighbour ? news_flood_.reminders() : std::vector<wire::Notice>{});
+  std::vector<wire::Notice> notices;
+  if (machine.neighbour) notices = news_flood_.reminders();
+  if (directory_.self().agent_id.replacements > 0 && machine.link.state != LinkState::open)
+    add_leavers(notices, directory_.self());
+  heartbeat_writer_.send(machine.agent_id.address, pong, notices);
 }
 
 /// The machine has given this one up. If that may be for a pause here, only a pong tells a sound
