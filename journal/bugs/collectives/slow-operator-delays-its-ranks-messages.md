@@ -13,6 +13,6 @@ The same held for many short steps: a thread took up to 256 due tasks before it 
 The message of the case then takes 2 ms, beside an operator of 3 s. Cutting long copies into steps would have done nothing for an operator. The watchdog can't match in its place, as it must never wait for a page.
 Any thread also stops taking further tasks after about 1 ms, and leaves them to the progress thread.
 
-**Cost.** One more thread for an endpoint that leaves such a collective alone, and two wake-ups for each of its steps. If the system refuses the thread, messages wait as before. A call of the application that finds such a step due still takes it.
+**Cost.** One more thread for an endpoint that makes such a collective, and two wake-ups for each of its steps. If the system refuses the thread, or two slow operators run at once, messages wait as before. A call of the application that finds such a step due still takes it.
 
 **Test.** The case of this name, and `Tasks.ATestTakesOnlyAFewOfManyLongSteps`.

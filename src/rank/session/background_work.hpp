@@ -19,6 +19,8 @@ class BackgroundWork {
 
   /// For the progress thread, without the lock. Returns how long that may sleep.
   Duration run(bool was_called);
+  /// Without the lock, before a task that may take long is opened.
+  void expect_long_steps() { step_thread_.start(); }
   /// Once that thread has ended. No task is advanced in the background afterwards.
   void stop() { step_thread_.stop(); }
   /// Under the lock.

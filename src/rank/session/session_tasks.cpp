@@ -5,6 +5,7 @@ namespace orrery::rank {
 
 RequestState& Session::start(Task& task, const Intent& intent) {
   task.name_buffers([&](ByteView buffer) { task.holds_.add(arena_, extent_of(buffer)); });
+  if (task.may_take_long() && !inherited()) background_.expect_long_steps();
   Lock held(lock_);
   if (const Refusal refusal = admit(intent)) {
     task.holds_.clear(arena_);

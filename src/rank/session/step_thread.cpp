@@ -4,14 +4,17 @@
 
 namespace orrery::rank {
 
+void StepThread::start() {
+  if (is_running_) return;
+  const std::unique_lock only_one(life_, std::try_to_lock);
+  if (!only_one || stopping_ || thread_.started()) return;
+  is_running_ = thread_.try_start(
+                    "orrery-steps", [this] { run(); }, ProgressThread::stack_bytes) == 0;
+}
+
 bool StepThread::try_to_take(ProgressEngine::Lock& held, Task& task) {
-  if (!thread_.started()) {
-    held.unlock();
-    const int error = thread_.try_start(
-        "orrery-steps", [this] { run(); }, ProgressThread::stack_bytes);
-    held.lock();
-    if (error != 0) return false;
-  }
+  // In a queue here, the task would be out of reach of a thread that waits for it.
+  if (!is_running_ || std::exchange(is_busy_, true)) return false;
   tasks_.hand_over(task);
   held.unlock();
   call();
@@ -20,8 +23,9 @@ bool StepThread::try_to_take(ProgressEngine::Lock& held, Task& task) {
 }
 
 void StepThread::stop() {
-  if (!thread_.started()) return;
+  const std::scoped_lock only_one(life_);
   stopping_ = true;
+  if (!thread_.started()) return;
   call();
   thread_.join();
 }
@@ -38,6 +42,7 @@ void StepThread::run() {
     ProgressEngine::Lock held(lock_);
     while (Task* task = tasks_.take_handed_over()) {
       progress_.advance(held, *task);
+      is_busy_ = false;
       // That thread sees to whatever the task waits for next, and to the one that it makes way for.
       lock_.call_progress_thread();
     }
