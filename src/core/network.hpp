@@ -61,6 +61,14 @@ struct Carried {
   bool backs_off = false;  ///< A packet has been repeated in vain, and waits for its next try.
 };
 
+/// One try of those that core/link/knocks.hpp describes.
+struct Knock {
+  wire::NetworkAddress address;
+  wire::Greeting greeting;
+  Instant at;
+  Duration patience{};  ///< With a dial that is unheard.
+};
+
 /// These stay the same for as long as the network exists.
 struct NetworkProperties {
   /// The port's rate and the cost of a registration. Zeroes mean unknown and free.
@@ -146,6 +154,11 @@ class Network {
 
   /// Whether the present dial has sent something that the other machine has yet to acknowledge.
   virtual bool dial_is_unheard(wire::MachineId /*machine*/) { return false; }
+  /// The other end takes it to `Engine::accept`. The network leaves out those that would only add
+  /// to a queue.
+  virtual void knock(wire::MachineId /*machine*/, const Knock& /*knock*/) {}
+  /// `Knock::at` of one that the machine's agent has answered since this was last asked.
+  virtual std::optional<Instant> take_answered_knock(wire::MachineId /*machine*/) { return {}; }
   virtual Carried carried_in_stream(wire::MachineId /*machine*/) { return {}; }
   /// Whether the network has more than this much of the control stream still to carry there. If
   /// not, what is unacknowledged waits for an agent.

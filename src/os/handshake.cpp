@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view opening_purpose = "handshake: opening";
 constexpr std::string_view acceptor_purpose = "handshake: acceptor";
 constexpr std::string_view dialler_purpose = "handshake: dialler";
+constexpr std::string_view knock_purpose = "handshake: knock";
 
 }  // namespace
 
@@ -20,7 +21,8 @@ Handshake Handshake::as_dialler(const Secret& secret, const wire::Greeting& gree
   Handshake handshake(secret, true);
   fill_randomly(handshake.opening_.nonce);
   handshake.opening_.voucher = handshake.voucher_for(handshake.opening_);
-  if (greeting.purpose == wire::Purpose::control || greeting.purpose == wire::Purpose::bulk) {
+  if (greeting.purpose == wire::Purpose::control || greeting.purpose == wire::Purpose::bulk ||
+      greeting.purpose == wire::Purpose::knock) {
     handshake.opening_.aim = Aim::agent;
     handshake.binding_.agent = greeting.wanted;
   }
@@ -37,6 +39,15 @@ Handshake Handshake::as_acceptor(const Secret& secret, Incarnation self) {
   return handshake;
 }
 
+bool Handshake::knock(const Descriptor& socket) {
+  if (!bind_to(socket)) return false;
+  closing_.proof = secret_.prove(knock_purpose, {bytes_of(opening_), bytes_of(closing_.greeting)});
+  std::vector<std::byte> packet(std::max(segment_size(socket), sizeof(Opening) + sizeof(Closing)));
+  std::ranges::copy(bytes_of(closing_), std::ranges::copy(bytes_of(opening_), packet.begin()).out);
+  step_ = Step::answer;
+  return send_some(socket, packet) == packet.size();
+}
+
 Outcome<bool> Handshake::advance(const Descriptor& socket) {
   while (step_ != Step::done) {
     const ByteSpan rest = current_message().subspan(moved_);
@@ -47,6 +58,7 @@ Outcome<bool> Handshake::advance(const Descriptor& socket) {
     if (const auto finished = finish_step(socket); !finished)
       return tl::unexpected(finished.error());
     step_ = static_cast<Step>(static_cast<int>(step_) + 1);
+    if (dialler_ && is_knock()) step_ = Step::done;
     moved_ = 0;
   }
   return true;
@@ -72,6 +84,17 @@ decltype(Handshake::Opening::voucher) Handshake::voucher_for(const Opening& open
   decltype(Opening::voucher) voucher{};
   std::copy_n(proof.begin(), voucher.size(), voucher.begin());
   return voucher;
+}
+
+bool Handshake::closing_is_proved() const {
+  const ByteView opening = bytes_of(opening_);
+  const ByteView greeting = bytes_of(closing_.greeting);
+  if (!is_knock()) {
+    return secret_.verify(closing_.proof, dialler_purpose,
+                          {opening, bytes_of(answer_.opening), greeting});
+  }
+  return binding_.agent != Incarnation{} &&
+         secret_.verify(closing_.proof, knock_purpose, {opening, greeting});
 }
 
 ByteSpan Handshake::current_message() {
@@ -101,8 +124,7 @@ Outcome<> Handshake::finish_step(const Descriptor& socket) {
           "between");
     }
     closing_.proof = secret_.prove(dialler_purpose, {opening, answer, greeting});
-  } else if (step_ == Step::closing && !dialler_ &&
-             !secret_.verify(closing_.proof, dialler_purpose, {opening, answer, greeting})) {
+  } else if (step_ == Step::closing && !dialler_ && !closing_is_proved()) {
     return failure("the other side holds a different secret");
   }
   return {};

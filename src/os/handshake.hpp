@@ -8,6 +8,10 @@
 // the secret on. An impostor can still get an answer to the opening that it was sent.
 // The binding makes that answer useless. It doesn't travel: each side works it out for itself.
 //
+// A knock is a handshake that ends with the Answer. Its Closing, whose proof leaves out the Answer,
+// comes with the Opening, and they are padded to one packet of full size. It could be replayed, so
+// only an agent accepts it, and as nothing but a sign that callers get through.
+//
 // It reads exactly its own bytes, so the socket can be handed on afterwards.
 #pragma once
 
@@ -31,6 +35,9 @@ class Handshake {
 
   /// For an acceptor, before it answers: tells the dialler that another job may soon listen here.
   void refuse_newcomers() { answer_.opening.aim = Aim::no_newcomers; }
+
+  /// For a dialler whose purpose is a knock, once it is connected: sends that. `advance` follows.
+  bool knock(const Descriptor& socket);
 
   /// Does what can be done without blocking. True once the handshake is complete.
   Outcome<bool> advance(const Descriptor& socket);
@@ -89,6 +96,8 @@ class Handshake {
   Handshake(const Secret& secret, bool dialler) : secret_(secret), dialler_(dialler) {}
 
   [[nodiscard]] decltype(Opening::voucher) voucher_for(const Opening& opening) const;
+  [[nodiscard]] bool is_knock() const { return closing_.greeting.purpose == wire::Purpose::knock; }
+  [[nodiscard]] bool closing_is_proved() const;
   ByteSpan current_message();
   Outcome<> finish_step(const Descriptor& socket);
   Outcome<> bind_to(const Descriptor& socket);

@@ -22,6 +22,7 @@ enum class Source : std::uint8_t {
   datagrams,
   stream_listener,
   greeter,
+  knock,
   control,
   reply,
   metrics,

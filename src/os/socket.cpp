@@ -279,6 +279,13 @@ void widen_receive_window(const Descriptor& socket) {
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
 }
 
+std::size_t segment_size(const Descriptor& socket) {
+  int size = 0;
+  socklen_t length = sizeof(size);
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_MAXSEG, &size, &length);
+  return size;
+}
+
 void abort_on_close(const Descriptor& socket) {
   const linger none{.l_onoff = 1, .l_linger = 0};
   ::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &none, sizeof(none));

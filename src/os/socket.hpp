@@ -66,6 +66,9 @@ Descriptor accept_from(const Descriptor& listener);
 /// buffer. That is only a limit, and takes no memory until bytes wait unread.
 void widen_receive_window(const Descriptor& socket);
 
+/// The most that one packet of the connection carries.
+std::size_t segment_size(const Descriptor& socket);
+
 /// Has closing reset the connection, rather than go on sending.
 void abort_on_close(const Descriptor& socket);
 

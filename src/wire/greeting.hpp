@@ -12,6 +12,7 @@ enum class Purpose : std::uint32_t {
   meeting,   ///< Between launchers, at start-up.
   snapshot,  ///< The answer is a 64-bit length, and a Snapshot.
   direct,    ///< Each agent hands it to an endpoint. The Hello has only its id, as `connection`.
+  knock,     ///< It only shows that the path is open. See os/handshake.hpp.
 };
 
 /// Where one side of a link stands. Positions count the bytes of a control stream, and carry on
@@ -33,7 +34,7 @@ struct Hello {
   std::uint32_t unused = 0;
 };
 
-/// Only `control`, `bulk` and `direct` use more than the purpose.
+/// Only `control`, `bulk`, `direct` and `knock` use more than the purpose.
 struct Greeting {
   Purpose purpose{};
   SharedSettings settings;  ///< The dialler's. The acceptor hangs up unless its own are equal.

@@ -43,6 +43,23 @@ TEST_F(HandshakeTest, DeliversTheGreetingAndReadsNoFurther) {
   EXPECT_EQ(next, 5);
 }
 
+TEST_F(HandshakeTest, AKnockIsAnsweredAtOnceAndOnlyByTheAgentThatIsWanted) {
+  for (const Incarnation listening : {greeting.wanted, Incarnation{78}, Incarnation{}}) {
+    const test::SocketPair pair;
+    Handshake knocker =
+        Handshake::as_dialler(secret, {.purpose = wire::Purpose::knock, .wanted = greeting.wanted});
+    ASSERT_TRUE(knocker.knock(pair.far));
+    std::ignore = Handshake::as_acceptor(secret, listening).advance(pair.near);
+    EXPECT_EQ(knocker.advance(pair.far) == true, listening == greeting.wanted);
+  }
+}
+
+TEST_F(HandshakeTest, OnlyAnAgentAcceptsAKnock) {
+  Handshake knocker = Handshake::as_dialler(secret, {.purpose = wire::Purpose::knock});
+  ASSERT_TRUE(knocker.knock(sockets.far));
+  EXPECT_FALSE(Handshake::as_acceptor(secret).complete(sockets.near, deadline));
+}
+
 TEST_F(HandshakeTest, ADiallerTellsNothingToAnAcceptorWithAnotherSecret) {
   Handshake dialler = Handshake::as_dialler(Secret("wrong"), greeting);
   ASSERT_EQ(dialler.advance(sockets.far), false);

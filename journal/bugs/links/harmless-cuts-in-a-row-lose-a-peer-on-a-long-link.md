@@ -25,7 +25,7 @@ But it made errors late. At 200 ms, TCP was cut for good, and the heartbeats for
 
 By the code, cuts that go on in a row would put that error off for as long as they last.
 
-**Why it is open.** The attempt traded a false loss for a breach of the 5 s, under fewer faults than the loss needs, so it was not kept.
+The attempt traded a false loss for a breach of the 5 s, under fewer faults than the loss needs, so it was not kept.
 Sparing only a stall that began in a silence should mend the last rows of the table, but not a lasting cut of TCP that begins with cuts in a row. That was not tried.
 To keep both promises, something must pass through TCP within one lull, which takes a new connection in fewer round trips.
 
@@ -41,6 +41,10 @@ The case then held in 20 runs of 20, and a lasting cut of TCP amid cuts in a row
 It was not kept, as [a paused member](../collectives/paused-member-blames-a-sound-one-on-a-long-link.md) then blamed a sound one on crowded cores: in 1 of 16 broken groups against none of 22 without knocks, and in most of them under a heavier load, which had no control.
 That was not traced. Knocks pile up at a paused agent, so the next step is to stop them once they have been answered for a while.
 
+**Fix.** [Knocks](../../knocks.md) again, but answered by the agent, and with one a second at most to an agent whose kernel has taken the last.
+
+**Cost.** As on that page. A knock takes two round trips, so on a link of over 220 ms a lull of 0.5 s is still too short.
+
 **Found by.** A tester of the probes.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name, and `ConnectionProgress.HarmlessCutsInARowLoseNobodyOnALongLink`.

@@ -28,11 +28,13 @@ A like program that slowed every port failed once with 47 senders at 30 Mbit/s, 
 2. Bytes that had arrived did not count as progress: a new connection's first full segment, and all that came while a few bytes of the receiver's own were on their way. **This is fixed.**
 3. A queue that is full by bytes has room for small packets, and seldom for large ones. TCP backs off, so a sender gets only a few tries in 4.4 s, and all may be dropped.
 
-**Why it is open.** To both ends, the third looks just like [a path that drops large packets](../../a-path-that-drops-large-packets.md), which must give its error within 5 s. So more time is no fix. More tries would be, on several connections at once, and that was not built.
+**What was left.** To both ends, the third looks just like [a path that drops large packets](../../a-path-that-drops-large-packets.md), which must give its error within 5 s. So more time is no fix. More tries are.
 With the first two fixes, the case failed in 3 runs of 19, and with WARM=1 in 1 of 13, where 3 of 3 failed without them. With a queue of 20 ms, which drops about 30%, they were not seen to help.
 
 **A further attempt.** `TCP_THIN_LINEAR_TIMEOUTS` lets a connection with little in flight repeat a packet six times before it backs off. With a queue of 50 ms, four runs lost 4, 4, 4 and 1 senders with it, and 3, 5, 5 and 3 without. It was not kept.
 
+**Fix.** [Knocks](../../knocks.md) give a stalled sender dozens of tries with a packet of full size. One that is answered shows that there is neither a cut nor a black hole.
+
 **Cost.** Where an echo takes over 100 ms, a connection that is really dead is replaced after up to 2 s instead of 1. The time until an error is as before.
 
-**Test.** The case, which is expected to fail now and then, and `ConnectionProgress.AConnectionGetsTenRoundTripsToMendALoss`.
+**Test.** The case, `ConnectionProgress.AStreamThatLosesOutAtAFullQueueIsNotGivenUp` and `ConnectionProgress.AConnectionGetsTenRoundTripsToMendALoss`. With `QUEUE=50ms` the case fails far more often without the fix.

@@ -52,6 +52,8 @@ class BlackHoleWatch {
     }
     stuck_ = stuck;
   }
+  /// For how long large packets have been stuck, over all connections.
+  [[nodiscard]] Duration waited() const { return waited_; }
   [[nodiscard]] bool wants_pongs() const { return stuck_; }
   [[nodiscard]] bool has_found_one() const {
     return stuck_ &&

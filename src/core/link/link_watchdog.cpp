@@ -21,6 +21,8 @@ constexpr Duration shortest_trip_for_padding = 40ms;
 constexpr std::size_t padding_bytes = 9000;
 /// A lane gets at most this, and four round trips, to mend a loss by itself.
 constexpr Duration stuck_before_padding = 250ms;
+/// On a shorter link, a pong and a new connection fit into any lull between two cuts.
+constexpr Duration shortest_trip_to_knock_in_silence = 30ms;
 
 /// True at one tick of a lane's stall, before the other end would replace the lane.
 bool calls_for_padding(const Machine& machine, Duration stuck_for, Duration elapsed) {
@@ -102,6 +104,7 @@ void LinkWatchdog::tick(Duration elapsed, Duration missed) {
     time_idleness(machine, elapsed, missed);
     if (link.idleness.is_idle()) continue;
     if (link.connection == ConnectionState::none) links_.connect(machine);
+    knock_if_in_doubt(machine);
     watch_progress(machine, elapsed, missed);
     if (link.backs_off()) watch_damage(machine);
     if (link.connection == ConnectionState::up) watch_for_black_hole(machine, elapsed);
@@ -123,6 +126,37 @@ void LinkWatchdog::time_idleness(Machine& machine, Duration elapsed, Duration mi
     machine.lease.start(environment_.now, environment_.now - elapsed - missed);
 }
 
+void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
+  Link& link = machine.link;
+  const Instant now = environment_.now;
+  if (const auto knocked_at = environment_.network.take_answered_knock(machine.id))
+    link.knocks.note_answer(*knocked_at);
+  const bool is_silent = machine.lease.suspect(now);
+  // The other end may have a stall, and can't say so in time for the lull.
+  const bool is_in_doubt = link.stall.length + link.stall.missed >= Knocks::interval ||
+                           link.black_hole.waited() >= Knocks::interval / 2 ||
+                           (is_silent && links_.dials(machine));
+  if (!is_in_doubt || !link.knocks.are_due(now)) return;
+  const Duration round_trip = likely_round_trip(machine, directory_);
+  if (is_silent && round_trip < shortest_trip_to_knock_in_silence) return;
+  const Duration usual_wait = std::max(round_trip, machine.lease.round_trip_with_queues());
+  environment_.network.knock(machine.id,
+                             {.address = machine.agent_id.address,
+                              .greeting = links_.greeting_for(machine, wire::Purpose::knock),
+                              .at = now,
+                              .patience = 300ms + 3 * usual_wait / 2});
+}
+
+/// Errors may be waiting for a roster that has changed. And a path that passes nothing but knocks
+/// must not hang the stream, unless cuts explain that.
+bool LinkWatchdog::is_excused_by_knocks(const Machine& machine) const {
+  const Link& link = machine.link;
+  return link.knocks.since_proof(environment_.now, links_.dials(machine)) < stall_limit &&
+         !link.knocks.are_overruled(environment_.now) &&
+         !(link.state == LinkState::opening && machine.gossip.roster_changed) &&
+         link.stall.length - link.stall.silent_at < timing::longest_lane_stall;
+}
+
 void LinkWatchdog::watch_damage(Machine& machine) {
   const Link& link = machine.link;
   if (!link.stream_damage.is_a_cut() && !link.lane_damage.is_a_cut())
@@ -138,7 +172,8 @@ void LinkWatchdog::watch_for_black_hole(Machine& machine, Duration elapsed) {
   const bool is_new = std::exchange(link.answered_at_tick, answered_for) != answered_for;
   link.black_hole.sample(environment_.network.large_packets_are_stuck(machine.id), elapsed,
                          is_new && link.black_hole.wants_pongs(), machine.lease.round_trip());
-  if (link.black_hole.has_found_one()) {
+  if (link.black_hole.has_found_one() &&
+      link.knocks.since_answer(environment_.now) >= timing::longest_path_fault) {
     links_.give_up_in_black_hole(machine, link.epoch + 1);
     observer_.link_needs_ping(machine);
   } else if (link.black_hole.wants_pongs()) {
@@ -251,7 +286,7 @@ void LinkWatchdog::watch_progress(Machine& machine, Duration elapsed, Duration m
     if (dialling || !is_brought_forward) next = dialling ? 0ns : Stall::first_redial;
     link.stall.note_silence();
   }
-  if (has_stalled_too_long(machine, directory_, environment_)) {
+  if (has_stalled_too_long(machine, directory_, environment_) && !is_excused_by_knocks(machine)) {
     links_.give_up_stalled(machine, link.epoch + 1);
     // The other end may have no stall of its own, and then its errors wait for this heartbeat.
     observer_.link_needs_ping(machine);

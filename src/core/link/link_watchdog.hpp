@@ -2,7 +2,7 @@
 //
 // In each tick it times every link's control stream, lanes and dial, and probes a quiet link that
 // an operation waits for. It has Links replace a connection that seems stuck, and give the machine
-// up if new connections get nothing through either.
+// up if new connections get nothing through either, and no knock is answered.
 #pragma once
 
 #include "core/link/links.hpp"
@@ -19,6 +19,8 @@ class LinkWatchdog {
 
  private:
   void time_idleness(Machine& machine, Duration elapsed, Duration missed);
+  void knock_if_in_doubt(Machine& machine);
+  [[nodiscard]] bool is_excused_by_knocks(const Machine& machine) const;
   void watch_damage(Machine& machine);
   void watch_for_black_hole(Machine& machine, Duration elapsed);
   void ask_for_pong(Machine& machine);

@@ -74,7 +74,7 @@ void Links::note_lane_damage(Machine& machine) const {
 void Links::replace_stuck_lanes(Machine& machine) {
   Stall& stall = machine.link.stall;
   stall.length = std::max({stall.length, Stall::first_redial, machine.time_to_mend()});
-  stall.next_redial = 2 * stall.length;
+  stall.put_off_redial();
   reconnect(machine);
 }
 
@@ -88,8 +88,9 @@ void Links::hasten_errors_of_stop(Machine& machine, std::span<const FailureList:
   if (std::ranges::none_of(failures, is_due)) return;
   // This needs no connection, and the stop may be forgotten before there is one again.
   observer_.replies_outlast_a_stop(machine);
-  if (machine.link.connection == ConnectionState::up && observer_.bytes_outlast_a_stop(machine))
-    reconnect(machine);
+  if (!observer_.bytes_outlast_a_stop(machine)) return;
+  machine.link.knocks.overrule(environment_.now);
+  if (machine.link.connection == ConnectionState::up) reconnect(machine);
 }
 
 void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {
@@ -108,6 +109,7 @@ void Links::end_epoch(Machine& machine, std::uint32_t next_epoch) {
   disconnect(machine);
   link.epoch = next_epoch;
   link.greeted = false;
+  link.knocks = {};
   link.probe = {};
   link.idleness = {};
   link.black_hole = {};
@@ -233,6 +235,8 @@ Machine* Links::accept(const wire::Greeting& greeting) {
   if (machine == nullptr) return nullptr;
   Link& link = machine->link;
   const wire::Hello& hello = greeting.hello;
+  if (greeting.purpose != wire::Purpose::bulk) link.knocks.note_caller(environment_.now);
+  if (greeting.purpose == wire::Purpose::knock) return nullptr;
   if (greeting.purpose == wire::Purpose::bulk) {
     const bool current =
         link.connection == ConnectionState::up && hello.connection == link.connection_number;

@@ -162,9 +162,9 @@ class Links {
   void connect(Machine& machine);
   /// Ends the connection or the dial. The epoch goes on.
   void disconnect(Machine& machine);
+  [[nodiscard]] bool dials(const Machine& machine) const;
 
  private:
-  [[nodiscard]] bool dials(const Machine& machine) const;
   void end_epoch(Machine& machine, std::uint32_t next_epoch);
   void list_or_defer(Machine& machine);
   bool wakes_in_back_off(const Machine& machine);

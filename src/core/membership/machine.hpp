@@ -12,6 +12,7 @@
 #include "core/link/damage_watch.hpp"
 #include "core/link/evictions.hpp"
 #include "core/link/idleness.hpp"
+#include "core/link/knocks.hpp"
 #include "core/link/lease.hpp"
 #include "core/link/probe.hpp"
 #include "core/link/stream.hpp"
@@ -46,6 +47,7 @@ enum class Urgency : std::uint8_t {
 /// Time without progress, counted in ticks so that this machine's own pause is left out.
 struct Stall {
   static constexpr Duration first_redial = 1s;
+  static constexpr Duration longest_redial_interval = 2500ms;
   static constexpr Duration quick_try_after = 300ms;
   /// A cut that swallows more than these also leaves pings unanswered, which puts the next one off.
   static constexpr int quick_tries = 2;
@@ -55,6 +57,7 @@ struct Stall {
   Instant began_at{Instant::min()};  ///< If between two ticks. `missed` has all that came before.
   Duration next_redial = first_redial;
   Duration dialled_at{};  ///< What `length` was at the latest dial.
+  Duration silent_at{};   ///< What it was at the latest silence.
   int quick_tries_left = 0;
   bool had_silence = false;
 
@@ -67,13 +70,17 @@ struct Stall {
   /// True each time that the stall has grown long enough to try a fresh connection.
   bool calls_for_redial() {
     if (length < next_redial) return false;
-    next_redial = std::max(2 * length, first_redial);
+    put_off_redial();
     return true;
+  }
+  void put_off_redial() {
+    next_redial = std::clamp<Duration>(2 * length, first_redial, length + longest_redial_interval);
   }
   /// Either machine has been silent, so the usual redial might come too late.
   void note_silence() {
     quick_tries_left = quick_tries;
     had_silence = true;
+    silent_at = length;
   }
   /// For an unanswered dial, which a cut too brief to be noticed may have swallowed. These tries
   /// are few, so that a host that is only slow still gets its time. A sound dial takes three trips.
@@ -110,6 +117,7 @@ struct Link {
   wire::DirectNumber next_number;  ///< Of the next envelope that is read, if it has one.
 
   Stall stall;
+  Knocks knocks;
   Probe probe;
   Idleness idleness;
   Duration unacknowledged_for{};  ///< Unlike the stall, this goes on while a long frame crawls.

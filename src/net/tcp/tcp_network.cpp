@@ -26,6 +26,7 @@ TcpNetwork::TcpNetwork(BackendConfig config, const os::Poller& poller)
       poller_(poller),
       udp_(std::move(config.sockets.datagrams), config.secret, config.self),
       acceptor_(config.secret, config.self.incarnation, std::move(config.sockets.streams), poller),
+      knocker_(config.secret, poller),
       replies_(poller),
       spare_(::eventfd(0, EFD_CLOEXEC)) {
   poller_.watch(udp_.socket(), EPOLLIN, {os::Source::datagrams});
@@ -46,6 +47,7 @@ bool TcpNetwork::on_ready(os::Token token, std::uint32_t events, Instant now) {
       udp_.receive_urgent(now, [&](ByteView bytes) { take_datagram(now, bytes); });
       break;
     case os::Source::stream_listener: acceptor_.take_callers(now); break;
+    case os::Source::knock: knocker_.advance(token.number, now); break;
     case os::Source::reply: replies_.advance(token.number); break;
     default:
       if (auto ended = acceptor_.advance(token.number)) on_greeted(std::move(*ended));
@@ -63,6 +65,7 @@ void TcpNetwork::tick(Instant now) {
     if (has_given_up_lanes() && now >= *lanes_return_at_) lanes_return_at_.reset();
   }
   acceptor_.tick(now);
+  knocker_.tick(now);
   // Trimming after each read would have a burst allocate, and fault in, a buffer for every payload.
   for (Control& control : controls_) {
     if (control.checks) control.checks->reader.trim(idle_buffer_bytes);
@@ -71,6 +74,7 @@ void TcpNetwork::tick(Instant now) {
 
 /// Idle lanes end with their control connection, which is then replaced at no harm.
 void TcpNetwork::free_descriptors(Instant now) {
+  knocker_.stop();
   if (++ticks_without_descriptors_ <= ticks_to_close_idle_lanes) {
     if (const auto idle = lanes_->find_idle_machine(now)) return broken_.push_back(*idle);
   }
@@ -165,6 +169,11 @@ void TcpNetwork::disconnect(wire::MachineId machine) {
   acceptor_.cancel_dials(machine);
   std::erase(broken_, machine);
   lanes_->disconnect(machine);
+}
+
+void TcpNetwork::knock(wire::MachineId machine, const core::Knock& knock) {
+  if (ticks_without_descriptors_ > 0 || has_given_up_lanes()) return;
+  knocker_.knock(machine, {knock.address, with_settings(knock.greeting), knock.at, knock.patience});
 }
 
 bool TcpNetwork::large_packets_are_stuck(wire::MachineId machine) {
@@ -282,7 +291,9 @@ void TcpNetwork::hand_over(const Acceptor::Ended& ended) {
 void TcpNetwork::on_caller(Descriptor socket, std::uint32_t seed, const wire::Greeting& greeting) {
   if (greeting.purpose == wire::Purpose::table || greeting.purpose == wire::Purpose::snapshot)
     return replies_.start(std::move(socket), client_->answer(greeting.purpose));
-  if (greeting.purpose != wire::Purpose::control && greeting.purpose != wire::Purpose::bulk) return;
+  if (greeting.purpose != wire::Purpose::control && greeting.purpose != wire::Purpose::bulk &&
+      greeting.purpose != wire::Purpose::knock)
+    return;
   if (!has_equal_settings(greeting)) return;
   // No slice has been asked for that could come on it.
   if (greeting.purpose == wire::Purpose::bulk && has_given_up_lanes()) return;

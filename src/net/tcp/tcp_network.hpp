@@ -7,6 +7,7 @@
 #include "net/bulk/bulk_lanes.hpp"
 #include "net/tcp/acceptor.hpp"
 #include "net/tcp/checked_stream.hpp"
+#include "net/tcp/knocker.hpp"
 #include "net/tcp/replies.hpp"
 #include "net/tcp/udp_port.hpp"
 
@@ -74,6 +75,10 @@ class TcpNetwork : public Backend {
 
   bool dial_is_unheard(wire::MachineId machine) override {
     return acceptor_.dial_is_unheard(machine);
+  }
+  void knock(wire::MachineId machine, const core::Knock& knock) override;
+  std::optional<Instant> take_answered_knock(wire::MachineId machine) override {
+    return knocker_.take_answer(machine);
   }
   core::Carried carried_in_stream(wire::MachineId machine) override;
   bool link_is_behind(wire::MachineId machine, std::uint64_t bytes) override;
@@ -148,6 +153,7 @@ class TcpNetwork : public Backend {
   BulkLanes* lanes_ = nullptr;
   UdpPort udp_;
   Acceptor acceptor_;
+  Knocker knocker_;
   Replies replies_;
   Descriptor spare_;  ///< Given up for a connection that would otherwise find no descriptor.
   std::vector<Control> controls_;           ///< By machine.

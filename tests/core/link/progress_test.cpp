@@ -157,6 +157,67 @@ TEST(ConnectionProgress, ABlockOnALongLinkSurvivesAHarmlessCut) {
   }
 }
 
+TEST(ConnectionProgress, HarmlessCutsInARowLoseNobodyOnALongLink) {
+  for (std::uint64_t seed = 0; seed < 120; ++seed) {
+    Path world(seed, {.latency = 25ms + seed % 4 * 25ms});
+    ASSERT_TRUE(world.ends_within(world.transfer(8), 3s));
+    const Operation& receive = world.rank(1).receive(world.rank(0).id(), {});
+    world.run_for(1s + seed * 7ms);
+    for (int count = 0; count < 10; ++count) {
+      Outage& cut = world.cut({0});
+      world.run_for(world.random().between(1s, 2s));
+      world.heal(cut);
+      world.run_for(550ms);
+    }
+    world.rank(0).send(world.rank(1).id(), {});
+    EXPECT_TRUE(world.ends_within(receive, 5s) && receive.succeeded()) << seed;
+  }
+}
+
+/// What the stream sends is lost for a while, and one other large packet in eight passes.
+TEST(ConnectionProgress, AStreamThatLosesOutAtAFullQueueIsNotGivenUp) {
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    Path world(seed);
+    ASSERT_TRUE(world.ends_within(world.transfer(8), 1s));
+    int large_packets = 0;
+    world.network.drops = [&](const Socket& socket, const Segment& segment) {
+      return socket.site == 0 && segment.kind == Segment::Kind::frames &&
+             (socket.station != nullptr || ++large_packets % 8 != 0);
+    };
+    const Operation& send = world.transfer(4000);
+    EXPECT_FALSE(world.ends_within(send, 9s)) << seed;
+    world.network.drops = {};
+    EXPECT_TRUE(world.ends_within(send, 4s) && send.succeeded()) << seed;
+  }
+}
+
+TEST(ConnectionProgress, APathThatPassesOnlyKnocksEndsInAnError) {
+  Path world(1);
+  world.network.drops = [](const Socket& socket, const Segment& segment) {
+    return socket.station != nullptr && segment.kind == Segment::Kind::frames;
+  };
+  const Operation& send = world.transfer(8);
+  EXPECT_TRUE(world.ends_within(send, 16s) && !send.succeeded());
+}
+
+TEST(ConnectionProgress, AFirewallForTheDialsOfOneEndGivesErrorsInTime) {
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    Path world(seed);
+    ASSERT_TRUE(world.ends_within(world.transfer(8), 1s));
+    world.run_for(1s);
+    const bool first_dials =
+        world.agent(0).agent_id().incarnation < world.agent(1).agent_id().incarnation;
+    const Site dialler = first_dials ? 0 : 1;
+    // Only the other end's knocks pass.
+    world.network.drops = [&](const Socket& socket, const Segment& segment) {
+      const bool is_knock = socket.station == nullptr;
+      return !is_knock || (socket.site == dialler && segment.kind == Segment::Kind::frames);
+    };
+    const Operation& send = world.rank(1 - dialler).send(world.rank(dialler).id(), {});
+    EXPECT_TRUE(world.ends_within(send, 4900ms) && !send.succeeded()) << seed;
+  }
+}
+
 TEST(ConnectionProgress, AReceiverHearsAtOnceThatItsSenderHasGivenUp) {
   constexpr Duration latency = 150ms;
   for (std::uint64_t seed = 0; seed < 16; ++seed) {

@@ -193,6 +193,9 @@ class Agent final : core::Host, core::Network, Station {
   bool large_packets_are_stuck(wire::MachineId machine) override;
   bool link_is_behind(wire::MachineId machine, std::uint64_t bytes) override;
   bool dial_is_unheard(wire::MachineId machine) override;
+  void knock(wire::MachineId machine, const core::Knock& knock) override;
+  std::optional<Instant> take_answered_knock(wire::MachineId machine) override;
+  bool on_knock(const wire::Greeting& greeting) override;
   core::Carried carried_in_stream(wire::MachineId machine) override;
   std::uint64_t received_on_lanes(wire::MachineId machine) override;
   Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed) override;
@@ -257,6 +260,7 @@ class Agent final : core::Host, core::Network, Station {
   std::uint64_t datagrams_woken_for_ = 0;
 
   std::map<wire::MachineId, Wires> wires_;
+  std::map<wire::MachineId, Instant> answered_knocks_;
   std::vector<std::unique_ptr<Connection>> connections_;
   Connection own_lane_;
   std::set<Incarnation> leaves_heard_;                   ///< From other machines.

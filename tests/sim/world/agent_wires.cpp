@@ -115,6 +115,23 @@ bool Agent::dial_is_unheard(wire::MachineId machine) {
   return wires_[machine].control->back_off > 0ns;
 }
 
+void Agent::knock(wire::MachineId machine, const core::Knock& knock) {
+  world_.network.knock(agent_id().address, knock.address, knock.greeting, [=, this] {
+    when_awake([=, this] { answered_knocks_[machine] = knock.at; });
+  });
+}
+
+std::optional<Instant> Agent::take_answered_knock(wire::MachineId machine) {
+  const auto answer = answered_knocks_.extract(machine);
+  return answer ? std::optional{answer.mapped()} : std::nullopt;
+}
+
+bool Agent::on_knock(const wire::Greeting& greeting) {
+  if (greeting.wanted != agent_id().incarnation) return false;
+  handle([&] { engine_->accept(greeting); });
+  return true;
+}
+
 core::Carried Agent::carried_in_stream(wire::MachineId machine) {
   const Socket& socket = *wires_[machine].control;
   return {socket.acknowledged_bytes, socket.other->delivered_bytes, !socket.outgoing.empty(),

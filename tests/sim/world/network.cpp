@@ -6,6 +6,7 @@ namespace {
 /// Linux's first timeouts. Each retransmission doubles them.
 constexpr Duration first_back_off = 200ms;
 constexpr Duration first_dial_back_off = 1s;
+constexpr std::size_t full_packet_bytes = 8948;
 
 SocketHandle other_end(const SocketHandle& socket) {
   return {socket, socket->other};
@@ -105,19 +106,49 @@ void Network::note_absence(Site from, Site to, Duration length, bool dropped) {
   absences_[std::minmax(from, to)].push_back({timeline_.now(), timeline_.now() + length, dropped});
 }
 
-SocketHandle Network::dial(Station& station, const wire::NetworkAddress& from,
-                           const wire::NetworkAddress& to, const wire::Greeting& greeting) {
+SocketHandle Network::make_sockets(const wire::NetworkAddress& from,
+                                   const wire::NetworkAddress& to) {
   const auto ends = std::make_shared<std::array<Socket, 2>>();
   auto& [near, far] = *ends;
-  near.station = &station;
   near.port = from.port;
   far.port = to.port;
   near.site = ports_[from.port].site;
   far.site = ports_[to.port].site;
   near.other = &far;
   far.other = &near;
-  ++sites_[near.site].traffic.dials;
-  SocketHandle socket{ends, &near};
+  return {ends, &near};
+}
+
+void Network::carry_once(const SocketHandle& socket, Segment segment, Action arrived) {
+  timeline_.after(shape.latency, [=, this, kept = std::move(segment), then = std::move(arrived)] {
+    if (outages_.passes(socket->site, socket->other->site) && !(drops && drops(*socket, kept)))
+      then();
+  });
+}
+
+void Network::knock(const wire::NetworkAddress& from, const wire::NetworkAddress& to,
+                    const wire::Greeting& greeting, Action answered) {
+  const SocketHandle near = make_sockets(from, to);
+  const SocketHandle far = other_end(near);
+  const Action arrive = [=, this, then = std::move(answered)] {
+    Station* station = ports_[far->port].station;
+    if (station == nullptr) return;
+    station->when_awake([=, this] {
+      if (station->on_knock(greeting)) carry_once(far, {Segment::Kind::hello}, then);
+    });
+  };
+  carry_once(near, {Segment::Kind::greeting}, [=, this] {
+    carry_once(far, {Segment::Kind::greeting}, [=, this] {
+      carry_once(near, {Segment::Kind::frames, std::vector<std::byte>(full_packet_bytes)}, arrive);
+    });
+  });
+}
+
+SocketHandle Network::dial(Station& station, const wire::NetworkAddress& from,
+                           const wire::NetworkAddress& to, const wire::Greeting& greeting) {
+  SocketHandle socket = make_sockets(from, to);
+  socket->station = &station;
+  ++sites_[socket->site].traffic.dials;
   const ByteView bytes = bytes_of(greeting);
   send(socket, {Segment::Kind::greeting, {bytes.begin(), bytes.end()}});
   return socket;

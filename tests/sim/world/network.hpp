@@ -69,6 +69,8 @@ class Station {
   /// Runs `action` now, or after the station's pause. Never, if it ends first.
   virtual void when_awake(Action action) = 0;
   virtual void on_datagram(ByteView bytes) = 0;
+  /// While it is awake. Returns whether it answers.
+  virtual bool on_knock(const wire::Greeting& /*greeting*/) { return false; }
   /// These come only while the station is awake, and for sockets that it has not closed.
   virtual void on_segment(const SocketHandle& socket, const Segment& segment) = 0;
   virtual void on_room(const SocketHandle& socket) = 0;
@@ -97,6 +99,9 @@ class Network {
 
   SocketHandle dial(Station& station, const wire::NetworkAddress& from,
                     const wire::NetworkAddress& to, const wire::Greeting& greeting);
+  /// A handshake, one packet of full size and an answer, none of which is repeated.
+  void knock(const wire::NetworkAddress& from, const wire::NetworkAddress& to,
+             const wire::Greeting& greeting, Action answered);
   [[nodiscard]] std::size_t room(const Socket& socket) const {
     return shape.socket_bytes - std::min(shape.socket_bytes, socket.outgoing_bytes);
   }
@@ -148,6 +153,8 @@ class Network {
   void serve_receive_queue(Site site);
   void hand_over(const Datagram& datagram);
   void note_absence(Site from, Site to, Duration length, bool dropped);
+  SocketHandle make_sockets(const wire::NetworkAddress& from, const wire::NetworkAddress& to);
+  void carry_once(const SocketHandle& socket, Segment segment, Action arrived);
   Duration flight_time();
   void schedule(const SocketHandle& socket, Instant when);
   void attempt(const SocketHandle& socket);

@@ -4,7 +4,7 @@
 # Promise: docs/contract.md 5: "Between live, connected peers, a posted transfer finishes". (B13, A38) docs/limits.md excuses only links of under 64 kbit/s,
 #   queues of 2 s and 20% loss.
 # Cause: A sender whose large packets all lose out at the full port is given up at the stall limit or by the BlackHoleWatch, though echoes come.
-#   That was the rule while connections were replaced after 1 s, whatever the round trip, and is now rare. With CONTROL=1 one machine sends all the bytes.
+#   With CONTROL=1 one machine sends all the bytes.
 . "$(dirname "$0")/../../lib.sh"
 native gather.cpp
 machines=${MACHINES:-24} kbit=${KBIT:-4000}
