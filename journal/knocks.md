@@ -13,6 +13,8 @@ The bugs' pages have the numbers of those that were built before. The others wer
 - **A knock that the other kernel acknowledges** was built once. It is no proof that an agent is there, and knocks piled up at a paused one.
 - **A knock that the other agent answers (chosen).** The handshake's second message proves the secret and the agent's start, and takes the same two round trips. The deadline of a stall then runs from the last knock that was answered.
 
+On [a crowded host](bugs/membership/crowded-host-loses-machines-that-answer.md), knocks did not help, whether agents or kernels answered them.
+
 ## What keeps errors in time
 
 - Only one end dials, and a firewall may stop just that way. So the other end needs a dial or a knock from it as well. On a long link the dialler knocks in every silence, as the other end can't ask in time for the lull.

@@ -48,6 +48,7 @@ class NetworkDriver final : net::Listener, net::Client {
   Duration round_trip_to(wire::MachineId machine) override {
     return engine_.directory()[machine].lease.round_trip();
   }
+  void note_lack_of_descriptors() override { engine_.park_idle_links(); }
   wire::Greeting lane_greeting(wire::MachineId machine) override {
     return engine_.bulk_greeting(machine);
   }

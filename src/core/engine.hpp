@@ -157,6 +157,11 @@ class Engine final : LinkObserver {
     require_lock();
     links_.broke(directory_[machine]);
   }
+  /// The network has no descriptor for a connection.
+  void park_idle_links() {
+    require_lock();
+    links_.park_idle_links();
+  }
   /// The checksum has found damage. These only take note, and `connection_broke` must follow.
   void stream_was_damaged(wire::MachineId machine) {
     require_lock();
@@ -319,6 +324,9 @@ class Engine final : LinkObserver {
   void link_interrupted(Machine& machine) override;
   [[nodiscard]] bool is_awaited(const Machine& machine) override;
   [[nodiscard]] bool is_used_in_silence(const Machine& machine) override;
+  [[nodiscard]] bool has_transfers_from(const Machine& machine) const override {
+    return puller_.has_transfers_from(machine.id);
+  }
   void replies_outlast_a_stop(const Machine& machine) override;
   [[nodiscard]] bool has_frames_to_void(const Machine& machine) const override {
     return sender_.has_frames_to_void(machine);

@@ -122,7 +122,13 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
   };
   switch (kind) {
     case FrameKind::acknowledgement:
-      return read<AcknowledgementFrame>(machine, bytes, Urgency::none, to(sender_));
+      return read<AcknowledgementFrame>(machine, bytes, Urgency::none,
+                                        [&](const AcknowledgementFrame& frame, ByteView) {
+                                          if (!sender_.receive(machine, frame)) return false;
+                                          if (frame.parks != 0)
+                                            links_.follow_parking(machine, frame.parks);
+                                          return true;
+                                        });
     case FrameKind::ack_request:
       return read<AckRequestFrame>(machine, bytes, Urgency::awaited,
                                    [](AckRequestFrame, ByteView) { return true; });

@@ -175,6 +175,8 @@ class Network {
   virtual Duration time_stuck_lanes(wire::MachineId /*machine*/, Duration /*elapsed*/) {
     return {};
   }
+  /// The same as of that call, but with the time that TCP may need to repair a loss left in.
+  virtual Duration lanes_silent_for(wire::MachineId /*machine*/) { return {}; }
 };
 
 }  // namespace orrery::core

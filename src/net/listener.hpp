@@ -78,6 +78,8 @@ class Client {
   virtual void note_delay(Duration delay) = 0;
   /// A read has stopped at its limit, so the next round must not wait for a batch.
   virtual void note_full_read() = 0;
+  /// A connection has found no descriptor, so idle ones should be ended with `disconnect`.
+  virtual void note_lack_of_descriptors() = 0;
   /// A slice has been given to the lanes, so their threads must be dispatched.
   virtual void note_queued_slice() = 0;
 

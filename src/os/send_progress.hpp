@@ -28,6 +28,8 @@ class StuckTimer {
  public:
   /// The result leaves out what it takes TCP to repair a loss behind a long queue.
   Duration sample(const Flow& flow, Duration elapsed);
+  /// As of the last sample, with nothing left out.
+  [[nodiscard]] Duration silent_for() const { return stuck_for_; }
 
  private:
   std::uint64_t delivered_ = 0;

@@ -44,7 +44,9 @@ enum class FrameKind : std::uint8_t {
 struct AcknowledgementFrame {
   FrameKind kind = FrameKind::acknowledgement;
   std::uint8_t unawaited = 0;  ///< Whether a message has found no receive since the last one.
-  std::array<std::uint8_t, 6> unused{};
+  std::uint16_t parks =
+      0;  ///< If not 0, the speaker closes that connection for want of descriptors.
+  std::uint32_t unused = 0;
   std::uint64_t position = 0;
 };
 

@@ -89,6 +89,7 @@ class Machine final : Listener, Client {
                  std::optional<wire::MachineId> /*dialled*/) override {}
   wire::NetworkAddress address_of(wire::MachineId /*machine*/) override { return peer.address; }
   Duration round_trip_to(wire::MachineId /*machine*/) override { return 1ms; }
+  void note_lack_of_descriptors() override {}
   wire::Greeting lane_greeting(wire::MachineId /*machine*/) override {
     return greeting(wire::Purpose::bulk);
   }

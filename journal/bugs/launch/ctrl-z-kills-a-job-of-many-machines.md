@@ -22,3 +22,5 @@ Letting a machine whose ranks have finished ignore news would damp it, but the e
 
 **Since [the storm has limits](../../surviving-a-mass-failure.md),** the case has held in 15 runs of 15 on three cores and in 7 of 7 on four, on a busy host. But the old detector also held there, in three runs of three on three cores.
 So that host doesn't show the failure, these runs don't prove it gone, and the case stays open.
+
+[A smaller job](../membership/crowded-host-loses-machines-that-answer.md) shows false losses on a crowded host in every run, and that the lost machines had not been silent.

@@ -6,6 +6,10 @@
 
 **Cause.** `TcpNetwork::free_descriptors` gives up lanes, but never an idle control connection. So every further dial fails, until the first contact's time is over.
 
-**Fix.** None was written. The agent would have to park an idle link: close its connection, keep its streams, and have the other end neither dial again nor take that for a fault. That is a new state of links, and a change of the wire.
+**Fix.** An agent that is short of descriptors **parks** an eighth of its idle connections at each tick, first those that nothing awaits. It closes each behind an acknowledgement that says so, and neither end dials again until it has a frame, a transfer or a probe.
+The streams stay as after any reset. So if that acknowledgement is lost, or crosses a frame, the other end merely makes a new connection.
+Refusing a job that can't fit at its start was rejected, since most jobs link only a few of their machines.
 
-**Test.** The case of this name, which is marked as open. It holds with 200 descriptors left.
+**Cost.** None while there are descriptors. Without, a link's next use takes a few ticks, and links that are awaited take turns. Links that are never idle at a tick are not parked, so more of those than descriptors still lose a peer.
+
+**Test.** The case of this name, `ConnectionProgress.AParkedLinkStaysClosedUntilEitherEndHasAUseForIt` and `ConnectionProgress.ACutOfTcpAloneFailsWhatWaitsOnAParkedLink`.

@@ -19,7 +19,7 @@ The control stream carried only small frames, so its own limit of 4.4 s never ra
 
 **Fix.** Where the round trip is 40 ms or more, a lane that has been stuck for four round trips and up to 250 ms has 9,000 bytes of **padding** written into the control stream: repeated acknowledgements, and a frame that is waited for.
 The stream's stall counts from when the lane got stuck. If only a lane is dead, the padding passes at once. If not, it is the first flight of each new connection, and the stream's limit applies, as it does to a small message.
-Errors came after 4.3 to 4.6 s in 20 runs of the case, and within 4.95 s in 18 runs at 250 to 350 ms. [From 400 ms up](black-hole-on-a-very-long-link-gives-late-errors.md) some are still late.
+Errors came after 4.3 to 4.6 s in 20 runs of the case, and within 4.95 s in 18 runs at 250 to 350 ms. [From 400 ms up](black-hole-on-a-very-long-link-gives-late-errors.md) that was not enough.
 
 At first this made a harmless cut lose a peer in 7 runs of 24, with blocks at 250 to 400 ms. The receiver's clock for its lanes had run through the cut, so it replaced the new connection before the padding could be acknowledged.
 A connection now gets its ten round trips from there too, and 48 runs of 48 passed.

@@ -6,8 +6,11 @@
 
 **Cause.** The receiver replaces stuck lanes after 2 s. A trace showed that it had done so before the sender counted them as stuck, which takes four of TCP's round trips. So the stream was not padded until a later connection.
 
-**Why it is open.** Padding at the first tick after those four round trips was tried, and is not enough. The sender would have to learn of a stuck lane sooner, or keep its clock from one connection to the next. Neither was built.
+**Fix.** Padding at the first tick after those four round trips was not enough. On a link of 280 ms or more, the sender now pads the stream once a lane has delivered nothing for two round trips and 250 ms.
+The stall is dated back by up to two round trips more, in which the fault may have waited for that lane. At 400 ms, the last error came after 4.5 to 4.85 s in 10 runs. [At 600 ms](black-hole-gives-late-errors-at-600-ms.md) it is still late.
+
+**Cost.** 9 KB for each such stall.
 
 **Found by.** The tests of [the fix for shorter links](black-hole-on-a-long-link-gives-late-errors.md).
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.

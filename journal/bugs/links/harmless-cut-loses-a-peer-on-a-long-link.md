@@ -17,7 +17,7 @@ A dial that fell into the cut was repeated only 1.3 s later. After a cut of ever
 
 **Fix.** With a round trip of 280 ms or more, the connection is replaced after 2 s whether or not the machine is heard, and the dial is then left alone for 2 s.
 Such a dial **insists**: the agent starts a further try at each tick, and the first that is heard goes on. So it gets through within 50 ms of the cut's end.
-The case passed 20 times of 20, and cuts of 1.95 s passed 12 times of 12 at 450 and 500 ms. [Longer links](harmless-cut-loses-a-peer-on-a-very-long-link.md) still fail.
+The case passed 20 times of 20, and cuts of 1.95 s passed 12 times of 12 at 450 and 500 ms. [Longer links](harmless-cut-loses-a-peer-on-a-very-long-link.md) needed more.
 
 **Cost.** Up to 14 descriptors and 20 SYNs a second for each such dial, while under 256 dials are under way. On such a link, a peer's pause of 2 s can now cost a new connection.
 

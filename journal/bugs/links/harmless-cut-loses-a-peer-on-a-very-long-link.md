@@ -6,11 +6,13 @@
 
 **Cause.** The cut, a new connection and its first flight take 2 s and up to five round trips. From 480 ms up, that can be more than the 4.4 s of a stall. From 670 ms up, a dial's three round trips are more than the 2 s that it gets.
 
-**Why it is open.** A stall can't last longer, as a cut that never ends must give its error within 5 s. Only a handshake with fewer round trips would move the bound, and none can remove it:
-an answer that proves the cut to be over comes no sooner than 2 s and a round trip after its start.
+**Fix.** A [knock](../../knocks.md) shows in two round trips that the cut is over, and a dial gets at least four round trips, up to 4 s. The peer was kept in 12 runs of 12 at 600 ms, and in 3 of 3 each at 700 and 900 ms.
+[A bound remains](harmless-cut-loses-a-peer-at-1300-ms.md).
+
+**Cost.** As for knocks.
 
 **Found by.** The tests of [the fix for shorter links](harmless-cut-loses-a-peer-on-a-long-link.md).
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
-In the simulation, a cut of under 2 s with a pause inside it also lost the peer on shorter links: in 18 of 1,500 runs at a round trip of 270 ms, and in one at 240 ms. That was not traced.
+Before the fix, in the simulation, a cut of under 2 s with a pause inside it also lost the peer on shorter links: in 18 of 1,500 runs at a round trip of 270 ms, and in one at 240 ms. That was not traced, nor run again.

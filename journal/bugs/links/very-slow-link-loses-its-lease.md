@@ -25,6 +25,8 @@ The last three were tried without the fix, and were dropped.
 **Why it is open.** What reacts to the delay comes after the first flight has filled the queue. A smaller first flight would cost a round trip on every link, and a link can slow down in mid-transfer too.
 TCP's bytes can't stand in for an echo, since a kernel sends and acknowledges them for a stopped agent too.
 
+[Knocks](../../knocks.md) keep a stalled stream, but renew no lease, and the case still fails with them.
+
 **Cost.** None measured.
 
 **Test.** The case, which is expected to fail, and `Socket.ASegmentThatArrivesBehindAGapIsProgressAtBothEnds`.

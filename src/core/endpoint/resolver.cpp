@@ -13,7 +13,7 @@ wire::RequestId request_of(const Resolver::Held& held) {
 
 /// The link to a start that has just been met gets only what the wait has left of its time.
 void count_wait_against(Link& link, Duration waited) {
-  if (!link.wanted() || link.connection == ConnectionState::up) return;
+  if (!link.wanted() || link.is_connected_or_parked()) return;
   link.stall.missed = std::max(link.stall.missed, waited - link.stall.length);
   if (waited >= Lease::suspicion_age) link.stall.note_silence();
 }

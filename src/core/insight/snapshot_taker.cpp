@@ -174,7 +174,7 @@ wire::Wait SnapshotTaker::wait_of(const Sender::Outgoing& operation) {
 bool SnapshotTaker::is_linked(wire::PeerId peer) {
   const Machine& machine = directory_[peer.machine];
   return directory_.is_self(machine) ||
-         (machine.link.state == LinkState::open && machine.link.connection == ConnectionState::up);
+         (machine.link.state == LinkState::open && machine.link.is_connected_or_parked());
 }
 
 }  // namespace orrery::core

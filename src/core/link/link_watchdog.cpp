@@ -44,6 +44,17 @@ void pad_stream(Link& link, Duration since) {
   link.stall.length = std::max(link.stall.length, since);
 }
 
+/// On a long link, the receiver replaces the lanes before they count as stuck here. And a fault may
+/// be two round trips old when a lane meets it, as far as a harmless one leaves time for a knock.
+bool pad_early(Machine& machine, Duration silent_for, Duration elapsed) {
+  const Duration two_trips = 2 * machine.lease.round_trip();
+  const Duration patience = two_trips + stuck_before_padding;
+  if (silent_for < patience || silent_for - elapsed >= patience) return false;
+  const Duration slack = stall_limit - timing::harmless_silence - two_trips - 4 * tick_interval;
+  pad_stream(machine.link, silent_for + std::clamp(slack, Duration{}, two_trips));
+  return true;
+}
+
 /// A stall doesn't cut short the time to answer, in which the lease shows whose fault the loss is.
 bool has_stalled_too_long(const Machine& machine, const Directory& directory,
                           const Environment& environment) {
@@ -109,7 +120,7 @@ void LinkWatchdog::tick(Duration elapsed, Duration missed) {
     if (link.backs_off()) watch_damage(machine);
     if (link.connection == ConnectionState::up) watch_for_black_hole(machine, elapsed);
     if (link.connection == ConnectionState::up) watch_lanes(machine, elapsed);
-    if (link.connection == ConnectionState::up) probe_if_idle(machine, elapsed + missed);
+    if (link.is_connected_or_parked()) probe_if_idle(machine, elapsed + missed);
   }
 }
 
@@ -189,6 +200,9 @@ void LinkWatchdog::watch_lanes(Machine& machine, Duration elapsed) {
     pad_stream(machine.link, stuck_for + std::min<Duration>(5 * machine.lease.round_trip(), 2s));
     links_.list(machine);
   }
+  if (has_long_link(machine) &&
+      pad_early(machine, environment_.network.lanes_silent_for(machine.id), elapsed))
+    links_.list(machine);
   if (stuck_for >= Stall::first_redial && machine.lease.fresh(environment_.now))
     links_.replace_stuck_lanes(machine);
 }

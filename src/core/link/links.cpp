@@ -54,7 +54,8 @@ void Links::reconnect(Machine& machine) {
   // Further dials that fail are repeated by the tick, so that a refusal can't make this spin.
   const bool repeats = before == ConnectionState::dialling && link.prompt_redials_left > 0;
   if (repeats) --link.prompt_redials_left;
-  if (repeats || before == ConnectionState::up) connect(machine);
+  if (repeats || before == ConnectionState::up || before == ConnectionState::parked)
+    connect(machine);
 }
 
 void Links::broke(Machine& machine) {
@@ -184,6 +185,9 @@ void Links::replace_backed_off_connections() {
 void Links::flush(bool bare_acknowledgements) {
   std::erase_if(listed_, [&](Machine* machine) {
     Link& link = machine->link;
+    if (link.connection == ConnectionState::parked &&
+        (link.stream.awaits_acknowledgement() || link.probe.is_under_way))
+      unpark(*machine);
     if (link.connection == ConnectionState::up && exchange_evictions(*machine)) {
       if (link.stream.unsent().empty() && !bare_acknowledgements) return false;
       write_acknowledgement(link);
@@ -197,11 +201,12 @@ void Links::flush(bool bare_acknowledgements) {
   });
 }
 
-void Links::write_acknowledgement(Link& link) {
+void Links::write_acknowledgement(Link& link, std::uint16_t parks) {
   if (std::exchange(link.acknowledgement, Urgency::none) == Urgency::none) return;
   link.reported = link.received;
   link.stream.append(wire::AcknowledgementFrame{
       .unawaited = static_cast<std::uint8_t>(std::exchange(link.unawaited, false)),
+      .parks = parks,
       .position = link.received});
 }
 

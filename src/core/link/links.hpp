@@ -41,6 +41,8 @@ class LinkObserver {
   virtual void link_needs_ping(Machine& machine) = 0;
   /// False only if no operation waits for the machine.
   [[nodiscard]] virtual bool is_awaited(const Machine& machine) = 0;
+  /// These wait for a connection before they write a frame.
+  [[nodiscard]] virtual bool has_transfers_from(const Machine& machine) const = 0;
   /// Whether lanes carry a transfer from the machine, or a rank polls for its messages.
   [[nodiscard]] virtual bool is_used_in_silence(const Machine& machine) = 0;
   /// The members with which an operation has failed, but still waits for a slice or an answer.
@@ -147,7 +149,7 @@ class Links {
     });
   }
   /// Appends the acknowledgement that is owed, if any.
-  static void write_acknowledgement(Link& link);
+  static void write_acknowledgement(Link& link, std::uint16_t parks = 0);
 
   [[nodiscard]] wire::Greeting greeting_for(const Machine& machine, wire::Purpose purpose) const;
   /// The machine that a connection is from, or null if it is to be closed. A control connection
@@ -164,7 +166,18 @@ class Links {
   void disconnect(Machine& machine);
   [[nodiscard]] bool dials(const Machine& machine) const;
 
+  // links_parking.cpp
+
+  /// Closes some of the connections that have nothing to carry.
+  void park_idle_links();
+  /// The machine has parked that connection.
+  void follow_parking(Machine& machine, std::uint16_t connection_mark);
+  /// Does nothing unless the link is parked.
+  void unpark(Machine& machine);
+
  private:
+  [[nodiscard]] bool may_be_parked(const Machine& machine) const;
+  void park(Machine& machine);
   void end_epoch(Machine& machine, std::uint32_t next_epoch);
   void list_or_defer(Machine& machine);
   bool wakes_in_back_off(const Machine& machine);

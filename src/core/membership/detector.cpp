@@ -192,8 +192,7 @@ void Detector::hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView
     backdate_opening(link, environment_.now, roster_wanted_at);
     links_.want(machine, roster_wanted_at);
   }
-  const bool half_open = heartbeat.wants_connection != 0 &&
-                         link.connection == ConnectionState::up &&
+  const bool half_open = heartbeat.wants_connection != 0 && link.is_connected_or_parked() &&
                          heartbeat.connection == link.connection_number;
   if (!half_open) return;
   links_.reconnect(machine);

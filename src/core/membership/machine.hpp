@@ -35,7 +35,12 @@ enum class LinkState : std::uint8_t {
   lost,
 };
 
-enum class ConnectionState : std::uint8_t { none, dialling, up };
+enum class ConnectionState : std::uint8_t {
+  none,
+  dialling,
+  up,
+  parked,  ///< One end has needed the descriptor. There is none until either has a use for it.
+};
 
 enum class Urgency : std::uint8_t {
   none,
@@ -148,10 +153,13 @@ struct Link {
   [[nodiscard]] bool wanted() const {
     return state == LinkState::opening || state == LinkState::open;
   }
+  [[nodiscard]] bool is_connected_or_parked() const {
+    return connection == ConnectionState::up || connection == ConnectionState::parked;
+  }
   /// Whether the stream waits for the other agent.
   [[nodiscard]] bool is_timed() const {
-    return state == LinkState::opening || connection != ConnectionState::up ||
-           evictions.awaits_peer() || (stream.awaits_acknowledgement() && !deferred);
+    return state == LinkState::opening || !is_connected_or_parked() || evictions.awaits_peer() ||
+           (stream.awaits_acknowledgement() && !deferred);
   }
   /// Whether damage has broken so many connections in a row that the next waits for a tick.
   [[nodiscard]] bool backs_off() const {
@@ -234,9 +242,11 @@ struct Machine {
            agent_id.original() && failures.entries().empty();
   }
   /// How long the network gets to mend a loss by itself. Behind a full queue, a new connection
-  /// would only meet the same losses, and add its first flight to them.
+  /// would only meet the same losses, and add its first flight to them. A dial alone takes
+  /// three round trips, however long those are.
   [[nodiscard]] Duration time_to_mend() const {
-    return std::min<Duration>(10 * lease.round_trip_with_queues(), 2 * Stall::first_redial);
+    const Duration most = std::clamp<Duration>(4 * lease.round_trip(), 2s, 4s);
+    return std::min(10 * lease.round_trip_with_queues(), most);
   }
   [[nodiscard]] bool is_silent(Instant now) const {
     return link.state == LinkState::lost || lease.suspect(now);

@@ -8,6 +8,8 @@
 namespace orrery::core {
 namespace {
 
+/// Only a reset or damage ends a connection sooner than this. A stall never does.
+constexpr Duration brief_connection = Stall::first_redial / 2;
 /// Confirming costs a round trip, which must be little beside the copies that it saves.
 constexpr std::uint64_t least_confirmed_bytes = mebibyte;
 constexpr Duration longest_confirmation = 2ms;
@@ -224,7 +226,8 @@ void Puller::watch_lanes(Machine& machine, Route& route, Duration elapsed) {
       std::min(route.stall.length, environment_.now - machine.link.connected_at);
   if (route.stall.length >= timing::longest_lane_stall) {
     links_.give_up_stalled(machine, machine.link.epoch + 1);
-  } else if (machine.lease.fresh(environment_.now) && tried_for >= machine.time_to_mend() &&
+  } else if (machine.lease.fresh(environment_.now) &&
+             tried_for >= std::max(machine.time_to_mend(), brief_connection) &&
              route.stall.calls_for_redial()) {
     links_.replace_stuck_lanes(machine);
   }
@@ -237,7 +240,7 @@ void Puller::interrupt(Machine& machine) {
   route.progress.start_over();
   // A path that resets each connection after so many bytes passes only short slices, as noise does.
   // One that drops them instead would take a stall for each slice, and is given up.
-  const bool was_brief = environment_.now - machine.link.connected_at < Stall::first_redial / 2;
+  const bool was_brief = environment_.now - machine.link.connected_at < brief_connection;
   if (route.on_lanes > 0 && was_brief &&
       ++route.fruitless_connections >= most_fruitless_connections)
     IngressScheduler::damaged(route.source);

@@ -79,6 +79,7 @@ void Puller::give_turn(PoolIndex index) {
   if (transfer.turn) return;
   Machine& machine = directory_[transfer.pull.report.peer.machine];
   Route& route = route_from(machine.id);
+  links_.unpark(machine);
   if (environment_.network.lacks_lanes(machine.id)) transfer.do_without_lanes();
   const bool in_stream = transfer.comes_in_stream();
   FairQueue& turns = in_stream ? route.small : route.large;

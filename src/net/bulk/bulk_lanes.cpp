@@ -193,6 +193,15 @@ Duration BulkLanes::time_stuck_lanes(wire::MachineId machine, Duration elapsed) 
   return longest;
 }
 
+Duration BulkLanes::lanes_silent_for(wire::MachineId machine) const {
+  const auto found = by_machine_.find(machine);
+  Duration longest{};
+  if (found == by_machine_.end()) return longest;
+  for (const auto& [number, timer] : found->second.timers)
+    longest = std::max(longest, timer.silent_for());
+  return longest;
+}
+
 std::optional<wire::MachineId> BulkLanes::find_idle_machine(Instant now) const {
   for (const auto& [machine, lanes] : by_machine_) {
     const bool holds_descriptors = lanes.open_count > 0 || !lanes.incoming.empty();

@@ -46,6 +46,7 @@ class BulkLanes {
   /// As in core::Network.
   std::uint64_t received_on_lanes(wire::MachineId machine);
   Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed);
+  [[nodiscard]] Duration lanes_silent_for(wire::MachineId machine) const;
   /// Another machine whose lanes hold descriptors, and have carried nothing for a while.
   [[nodiscard]] std::optional<wire::MachineId> find_idle_machine(Instant now) const;
   /// The other machines that have lanes, or for which a slice has been expected.

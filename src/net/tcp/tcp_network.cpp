@@ -80,6 +80,7 @@ void TcpNetwork::free_descriptors(Instant now) {
   }
   spare_ = {};
   give_up_lanes(now);
+  client_->note_lack_of_descriptors();
 }
 
 /// Control connections come first, as a machine that has none is lost, and they can carry it all.

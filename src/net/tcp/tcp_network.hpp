@@ -90,6 +90,9 @@ class TcpNetwork : public Backend {
   Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed) override {
     return lanes_->time_stuck_lanes(machine, elapsed);
   }
+  Duration lanes_silent_for(wire::MachineId machine) override {
+    return lanes_->lanes_silent_for(machine);
+  }
 
  protected:
   /// Every dial of a control connection or a lane passes through here.

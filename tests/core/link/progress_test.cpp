@@ -218,6 +218,49 @@ TEST(ConnectionProgress, AFirewallForTheDialsOfOneEndGivesErrorsInTime) {
   }
 }
 
+TEST(ConnectionProgress, AParkedLinkStaysClosedUntilEitherEndHasAUseForIt) {
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    Simulated world({.machines = 2, .seed = seed});
+    const auto connections = [&] {
+      return world.agent(0).engine().statistics().connected_machines +
+             world.agent(1).engine().statistics().connected_machines;
+    };
+    world.talk(world.rank(0), world.rank(1));
+    for (const std::uint64_t length : {std::uint64_t{8}, 20 * kibibyte, 2 * mebibyte}) {
+      // A closed connection may lose its last frame, and then the other end makes a new one.
+      for (int count = 0; count < 4; ++count) {
+        world.run_for(1s);
+        world.agent(seed % 2).park_idle_links();
+      }
+      world.run_for(10s);
+      EXPECT_EQ(connections(), 0) << seed;
+      Process& sender = world.rank(seed / 2 % 2);
+      Process& receiver = world.rank(1 - seed / 2 % 2);
+      const Operation& send = sender.send(receiver.id(), {.length = length});
+      world.run_for(200ms);
+      world.agent(seed % 2).park_idle_links();
+      world.run_for(20ms);
+      EXPECT_EQ(world.outcome(receiver.receive(sender.id(), {.length = length})), Cause::none);
+      EXPECT_EQ(world.outcome(send), Cause::none) << seed;
+    }
+  }
+}
+
+TEST(ConnectionProgress, ACutOfTcpAloneFailsWhatWaitsOnAParkedLink) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    Path world(seed);
+    ASSERT_TRUE(world.ends_within(world.transfer(8), 1s));
+    const Operation& receive = world.rank(1).receive(world.rank(0).id(), {});
+    for (int count = 0; count < 100; ++count) {
+      world.run_for(70ms);
+      world.agent(seed % 2).park_idle_links();
+    }
+    EXPECT_FALSE(receive.done()) << seed;
+    world.network.drops = [](const Socket&, const Segment&) { return true; };
+    EXPECT_TRUE(world.ends_within(receive, 4900ms)) << seed;
+  }
+}
+
 TEST(ConnectionProgress, AReceiverHearsAtOnceThatItsSenderHasGivenUp) {
   constexpr Duration latency = 150ms;
   for (std::uint64_t seed = 0; seed < 16; ++seed) {

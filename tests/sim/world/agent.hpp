@@ -53,6 +53,10 @@ class Agent final : core::Host, core::Network, Station {
   void do_without_lanes(bool lacks) { lacks_lanes_ = lacks; }
   [[nodiscard]] std::size_t questions_about_lanes() const { return questions_about_lanes_; }
 
+  /// As if it had no descriptor left.
+  void park_idle_links() {
+    handle([&] { engine_->park_idle_links(); });
+  }
   /// Unless `clock_runs`, the agent can't tell afterwards that it was paused.
   void pause(bool clock_runs);
   /// From now until it wakes, a paused agent's datagrams are dropped.
