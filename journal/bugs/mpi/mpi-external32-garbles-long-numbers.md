@@ -5,7 +5,7 @@
 **Cause.** Open MPI swaps the bytes and then converts from binary128 to the x87 format, whichever way the data goes. It also has one kind of element for `MPI_REAL16` and `MPI_LONG_DOUBLE`.
 
 **Fix.** `src/mpi/hook/external32.cpp` replaces two entries in the table of conversions. A conversion sees only the whole datatype, so two spare bits in the set of elements, which derived types inherit, say which format it has.
-One datatype with both formats can't be converted, and ends the job with a message, since a conversion has no way to return an error. Walking the constructors' arguments instead would take quadratic time for a long indexed type, and was not built.
+One datatype with both formats [gets a stand-in](mpi-external32-ends-the-job-for-both-long-formats.md). Walking the constructors' arguments instead would take quadratic time for a long indexed type, and was not built.
 
 **Cost.** None outside those conversions.
 

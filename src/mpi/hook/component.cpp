@@ -41,10 +41,9 @@ bool watch_calls() {
 }
 
 void mend_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*provided*/) {
-  mend_external32();
   mend_waiting();
-  if (watch_calls() && mend_datatypes() && mend_communicators() && mend_ob1() &&
-      pml::mend_mappings() && mend_fortran())
+  if (mend_external32() && watch_calls() && mend_datatypes() && mend_communicators() &&
+      mend_ob1() && pml::mend_mappings() && mend_fortran())
     return;
   std::fputs(
       "orrery: MPI_Init fails, because this Open MPI was linked so that Orrery can't wrap the "

@@ -13,15 +13,15 @@
 #include <cstdio>
 #include <cstring>
 
+#include "mpi/interposition.hpp"
+#include "mpi/io/external_types.hpp"
 #include "mpi/op/kernels.hpp"
 
 namespace orrery::mpi::hook {
 namespace {
 
-/// Open MPI has one kind of element for both formats. These spare bits in a datatype's set of
-/// elements tell them apart, and every datatype inherits that set from its parts.
-constexpr std::uint32_t has_quadruple = 1U << 30;
-constexpr std::uint32_t has_long_double = 1U << 31;
+using io::has_long_double;
+using io::has_quadruple;
 
 using Bytes = std::array<char, sizeof(op::Quadruple)>;
 
@@ -44,7 +44,8 @@ Bytes decode(Bytes external, bool is_long_double) {
   return number;
 }
 
-/// A conversion can't return an error, nor see which of its datatype's elements it is given.
+/// A conversion can't return an error, nor see which of its datatype's elements it is given. Only
+/// a call that Orrery doesn't wrap can bring it a mixture.
 void refuse_mixture(std::uint32_t elements) {
   if ((elements & has_quadruple) == 0 || (elements & has_long_double) == 0) return;
   std::fputs(
@@ -73,9 +74,17 @@ std::int32_t convert(opal_convertor_t* convertor, std::uint32_t count, const voi
   return static_cast<std::int32_t>(count);
 }
 
+decltype(&ompi_datatype_pack_external) own_pack = nullptr;
+decltype(&ompi_datatype_unpack_external) own_unpack = nullptr;
+
+template <auto& own, typename... Arguments>
+int convert_unmixed(Arguments... arguments) {
+  return io::with_one_format(own, arguments...);
+}
+
 }  // namespace
 
-void mend_external32() {
+bool mend_external32() {
   for (MPI_Datatype type : {MPI_REAL16, MPI_COMPLEX32}) type->super.bdt_used |= has_quadruple;
   for (MPI_Datatype type : {MPI_LONG_DOUBLE, MPI_LONG_DOUBLE_INT, MPI_C_LONG_DOUBLE_COMPLEX,
                             MPI_CXX_LONG_DOUBLE_COMPLEX, &ompi_mpi_ldblcplex.dt}) {
@@ -84,6 +93,10 @@ void mend_external32() {
   conversion_fct_t* functions = ompi_mpi_external32_convertor->master->pFunctions;
   functions[OPAL_DATATYPE_FLOAT16] = convert<1>;
   functions[OPAL_DATATYPE_LONG_DOUBLE_COMPLEX] = convert<2>;
+  const decltype(own_pack) pack = convert_unmixed<own_pack>;
+  const decltype(own_unpack) unpack = convert_unmixed<own_unpack>;
+  return interpose(within_libmpi(), "ompi_datatype_pack_external", pack, own_pack) &&
+         interpose(within_libmpi(), "ompi_datatype_unpack_external", unpack, own_unpack);
 }
 
 }  // namespace orrery::mpi::hook

@@ -4,7 +4,7 @@
 
 namespace orrery::mpi::hook {
 
-/// Must come before the program makes any datatype.
-void mend_external32();
+/// Must come before the program makes any datatype. Returns whether that worked.
+bool mend_external32();
 
 }  // namespace orrery::mpi::hook

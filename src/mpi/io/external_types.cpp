@@ -3,6 +3,7 @@
 // This needs the configuration that the header above has brought in.
 #include <opal/datatype/opal_datatype_internal.h>
 
+#include <bit>
 #include <span>
 #include <vector>
 
@@ -69,6 +70,30 @@ int make_type(const Recipe& recipe, MPI_Datatype* made) {
   }
 }
 
+/// Makes the derived type again, with the twins of those parts that have any of the `elements`.
+OwnedType remake(MPI_Datatype type, std::uint32_t elements, OwnedType (*twin_of)(MPI_Datatype)) {
+  Recipe recipe = recipe_of(type);
+  std::vector<OwnedType> owned(recipe.parts.begin(), recipe.parts.end());
+  for (MPI_Datatype& part : recipe.parts) {
+    if ((part->super.bdt_used & elements) != 0) part = owned.emplace_back(twin_of(part)).get();
+    if (part == nullptr) return nullptr;
+  }
+  MPI_Datatype made = nullptr;
+  if (make_type(recipe, &made) != MPI_SUCCESS) return nullptr;
+  PMPI_Type_commit(&made);
+  return OwnedType(made);
+}
+
+/// The bytes of numbers of quadruple precision, each with its most significant first.
+OwnedType big_endian_bytes(std::size_t length) {
+  constexpr int last_of_number = std::endian::native == std::endian::little ? 15 : 0;
+  std::vector<int> places(length);
+  for (int at = 0; int& place : places) place = at++ ^ last_of_number;
+  MPI_Datatype made = nullptr;
+  PMPI_Type_create_indexed_block(static_cast<int>(length), 1, places.data(), MPI_BYTE, &made);
+  return OwnedType(made);
+}
+
 }  // namespace
 
 void FreeType::operator()(MPI_Datatype type) const {
@@ -82,14 +107,20 @@ bool shrinks_in_external32(MPI_Datatype type) {
 OwnedType external32_twin(MPI_Datatype type) {
   if (ompi_datatype_is_predefined(type) != 0)
     return OwnedType(type == MPI_LONG_INT ? MPI_2INT : MPI_INT32_T);
-  Recipe recipe = recipe_of(type);
-  std::vector<OwnedType> owned(recipe.parts.begin(), recipe.parts.end());
-  for (MPI_Datatype& part : recipe.parts) {
-    if (shrinks_in_external32(part)) part = owned.emplace_back(external32_twin(part)).get();
-    if (part == nullptr) return nullptr;
-  }
+  return remake(type, longs, external32_twin);
+}
+
+/// Bytes need no alignment, so a struct of them would lose its padding.
+OwnedType without_quadruples(MPI_Datatype type) {
+  const opal_datatype_t& original = type->super;
+  const OwnedType unpadded = ompi_datatype_is_predefined(type) != 0
+                                 ? big_endian_bytes(original.size)
+                                 : remake(type, has_quadruple, without_quadruples);
   MPI_Datatype made = nullptr;
-  if (make_type(recipe, &made) != MPI_SUCCESS) return nullptr;
+  if (!unpadded || PMPI_Type_create_resized(unpadded.get(), original.lb, original.ub - original.lb,
+                                            &made) != MPI_SUCCESS) {
+    return nullptr;
+  }
   PMPI_Type_commit(&made);
   return OwnedType(made);
 }

@@ -55,7 +55,11 @@ int get_type_extent(MPI_File file, MPI_Datatype type, MPI_Aint* extent) {
 /// A status must count bytes in memory.
 template <auto entry, typename... Arguments>
 int access(MPI_File file, Arguments... arguments) {
-  if (const int error = inner<entry>.load()(file, arguments...)) return error;
+  const auto call = inner<entry>.load();
+  const int error = is_external32(state_of(file).f_datarep)
+                        ? with_one_format(call, file, arguments...)
+                        : call(file, arguments...);
+  if (error != OMPI_SUCCESS) return error;
   MPI_Datatype type = std::get<MPI_Datatype>(std::tuple(arguments...));
   MPI_Status* status = std::get<MPI_Status*>(std::tuple(arguments...));
   if (status == MPI_STATUS_IGNORE || !shrinks(state_of(file).f_datarep, type)) return OMPI_SUCCESS;

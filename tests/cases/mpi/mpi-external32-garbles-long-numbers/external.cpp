@@ -1,5 +1,5 @@
 // Packs numbers of 16 bytes as "external32", checks the bytes, and unpacks them. It prints WRONG
-// for each wrong result, then "done". With an argument, it packs both formats through one datatype.
+// for each wrong result, then "done".
 #include <mpi.h>
 
 #include <array>
@@ -59,24 +59,10 @@ void check_spaced_shorts() {
   MPI_Type_free(&spaced);
 }
 
-void pack_both_formats() {
-  const int lengths[] = {1, 1};
-  const MPI_Aint places[] = {0, 16};
-  const MPI_Datatype members[] = {MPI_LONG_DOUBLE, MPI_REAL16};
-  MPI_Datatype both;
-  MPI_Type_create_struct(2, lengths, places, members, &both);
-  MPI_Type_commit(&both);
-  const long double numbers[2] = {};
-  char packed[32];
-  MPI_Aint position = 0;
-  MPI_Pack_external("external32", numbers, 1, both, packed, sizeof(packed), &position);
-}
-
 }  // namespace
 
-int main(int count, char** /*arguments*/) {
+int main() {
   MPI_Init(nullptr, nullptr);
-  if (count > 1) pack_both_formats();
   check_spaced_shorts();
   check_all<long double>("long double", MPI_LONG_DOUBLE, MPI_C_LONG_DOUBLE_COMPLEX);
   check_all<__float128>("quadruple precision", MPI_REAL16, MPI_COMPLEX32);

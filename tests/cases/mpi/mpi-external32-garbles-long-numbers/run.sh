@@ -8,8 +8,4 @@
 hosts 1
 mpi_program external.cpp
 expect_right_everywhere 2 "$work/external"
-for transport in open-mpi orrery; do
-  said=$(on 0 timeout -k 5 60 "$orrery" run --mpi-transport $transport -- "$work/external" mixed 2>&1 < /dev/null) && broken "a datatype with both formats was converted"
-  [[ $said == *"Convert the two apart"* ]] || broken "a datatype with both formats was refused without a reason: $said"
-done
-held "all had the standard's bytes and came back unchanged, and a mixture was refused"
+held "all had the standard's bytes and came back unchanged"
