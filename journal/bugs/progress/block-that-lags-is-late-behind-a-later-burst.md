@@ -31,7 +31,9 @@ The job of `fetching-ahead` ran without faults for 70 s at a time on two cores, 
 | **Whole, with the ideal count** | 0, 0 | 1, 0 | 0.87, 0.71 |
 | The ideal count plus one | 1, 0 | 12, 1 | 1.07, 0.97 |
 
+With its faults, beside `infiniband-100` on four cores, the job's worst transfer went from 1.02 to 0.75 in one run each.
+
 **Cost.** Larkspur's step on 2 x 2 ranks added 184 to 190 ms to its compute, against 184 to 201 before, in three alternating runs on a busy host.
-With 8 ranks at full load on 4 cores, 135,000 to 139,000 transfers were made in 15 s, against 143,000 to 148,000. The likely cause is that the slices under way now share one rank's courier.
+With 8 ranks at full load on 4 cores, 135,000 to 139,000 transfers were made in 15 s, against 143,000 to 148,000. That form cut the last of several blocks as finely as a lone one. The final form made 143,000 and 156,000, against 142,000 twice.
 
 **Test.** The case of this name, and `FairQueue` in `tests/progress`.

@@ -19,6 +19,8 @@ A copy of 4 MB took 0.4 ms of CPU time into used pages, and 4 ms into fresh ones
 Touching pages ahead of their use was not built, since the contract says that the budget is taken only as used. So a rank's first long copy still meets fresh pages.
 The contract adds their time to the bound, but the checker of `make faults` doesn't.
 
+With this and [the new order of blocks](block-that-lags-is-late-behind-a-later-burst.md), the same pair of jobs on four cores had one late transfer, a plain send at 1.13. Their appetites add up to seven cores.
+
 **Cost.** The first long copy takes addresses for the whole budget. While one is under way, the pages of earlier ones are kept beside any short copies, so a rank may hold twice its budget, where it was five quarters.
 
 **Test.** The case of this name, which counted 8,401 page faults and now counts 1, and `CopyPool.LongCopiesOfAnyLengthUseTheSamePages`.

@@ -50,12 +50,15 @@ These are alternating runs of 15 s, on four cores of their own on a busy 32-core
 
 | | Late transfers | The worst, over its bound |
 |---|---|---|
-| Before | 2, 2, 0 | 1.04, 1.10, 0.95 |
-| With both | 0, 0, 2 | 0.99, 0.79, 1.28 |
+| Before | 2, 2, 0, 2, 0 | 1.04, 1.10, 0.95, 1.06, 0.78 |
+| With both | 0, 0, 2, 0, 0 | 0.99, 0.79, 1.28, 0.91, 0.87 |
 
 So the case now holds in some runs, and not in all. What is left are blocks of 4 MB and now and then a halo, a few at the same moment.
 
 On that host `orrery bench deadline --case stream` with no spare core took 0.39 to 0.65 of its bound in six runs, before either change. Bursts of 24,000 halos of 744 B each way between two machines took 42 to 72 ms, of 134 allowed.
+
+The one late transfer of `wide/wide`, at 1.02, was not traced. That job needs the whole host. On eight shared cores it had 13,000 late transfers before and 26,000 after, in one run each.
+With 40 machines on four cores, alternating runs had 41, 158 and 798 before, and 122, 155 and 118 after.
 
 **Why it is open.** The bound gives every link the rate of a lone TCP connection, all at once, and the cores are saturated. Allowing more delay at all times would make halos late on a slow link.
 
