@@ -178,6 +178,12 @@ void PeerFailures::update(Machine& machine, wire::Slot slot, Member now) {
     }
     expect_successor(peer, now.successor_due);
   }
+  update_quarantines(peer, now, succeeded, cause);
+}
+
+void PeerFailures::update_quarantines(wire::PeerId peer, const Member& now, bool succeeded,
+                                      Cause cause) {
+  const bool away = now.state == MemberState::stopped || now.state == MemberState::dead;
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (Quarantine* quarantine = endpoint.quarantine(peer)) {
       if (succeeded) standings_.discard(endpoint, peer, {.cause = cause});

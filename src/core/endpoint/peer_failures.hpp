@@ -88,6 +88,7 @@ class PeerFailures {
   void believe_departures(Machine& machine);
   void believe_leave(Machine& machine, wire::Slot slot, std::uint16_t generation);
   void succeed_leaver(wire::PeerId peer, const Member& successor);
+  void update_quarantines(wire::PeerId peer, const Member& now, bool succeeded, Cause cause);
 
   Environment& environment_;
   Directory& directory_;
