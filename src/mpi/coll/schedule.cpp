@@ -33,6 +33,8 @@ struct Span {
 /// for padding after the last item.
 Span span_of(const Block& block) {
   constexpr std::ptrdiff_t alignment = 64;
+  // The bounds of an empty datatype mean nothing.
+  if (block.is_empty()) return {0, 0};
   const opal_datatype_t& type = block.type->super;
   const auto last = (static_cast<std::ptrdiff_t>(block.count) - 1) * extent_of(block.type);
   const std::ptrdiff_t start = (type.true_lb + std::min<std::ptrdiff_t>(last, 0)) & -alignment;
