@@ -302,8 +302,6 @@ tl::expected<core::Engine::Attached, wire::AttachRefusal> Sessions::attach(
   const wire::AttachRequest& request = newcomer.request;
   const bool returns = request.survivor != 0 &&
                        request.former.agent.shares_ledger_with(engine_.directory().self().agent_id);
-  if (returns && engine_.endpoints().has_given_away(request.former))
-    return tl::unexpected(wire::AttachRefusal::rank_taken);
   return engine_.attach(next_id_, returns ? request.former.slot : request.slot,
                         request.survivor != 0, {session.memory.process(), request.launched_as},
                         request.stopped_receiving == 0);

@@ -89,12 +89,10 @@ struct EndpointAddress {
 };
 static_assert(Plain<EndpointAddress> && sizeof(EndpointAddress) == sizeof(Address));
 
-/// Once a machine has used all its slots, it gives those that are empty to new endpoints. Each such
+/// Once a machine has used all its slots, it gives those of leavers to new endpoints. Each such
 /// tenure has a few generations of its own, from here up, for when its process attaches again.
 inline constexpr std::uint16_t first_reused_generation = 0x8000;
 inline constexpr std::uint16_t generations_in_a_tenure = 8;
-/// A tenure before this one tells that all earlier tenants have left. A later one doesn't.
-inline constexpr std::uint16_t first_generation_after_a_death = 0xc000;
 
 constexpr std::uint16_t first_of_tenure(std::uint16_t generation) {
   return generation < first_reused_generation ? 0

@@ -70,12 +70,6 @@ class Endpoints final : CopyClient {
   }
   [[nodiscard]] std::size_t count() const { return filled_.size(); }
 
-  /// Whether the slot of that endpoint, which may only have been thrown out, has a later tenant.
-  [[nodiscard]] bool has_given_away(const wire::EndpointAddress& former) const {
-    return seats_.has(former.slot) && wire::first_of_tenure(seats_[former.slot].member.generation) >
-                                          wire::first_of_tenure(former.generation);
-  }
-
   /// Gives an empty seat a new endpoint.
   void fill(SlotState& seat) {
     const wire::Slot slot = seat.member.slot;

@@ -77,7 +77,7 @@ class PeerFailures {
   void note_last_send(Machine& machine, const wire::MemberFrame& frame);
   bool receive_earlier_leave(Machine& machine, wire::MemberFrame frame);
   bool receive_inherited_leave(Machine& machine, wire::MemberFrame frame);
-  /// A tenant counts as dead unless it is known to have left, or the next tenure says that it has.
+  /// A launcher gives a slot away only if its tenant `has_left`.
   void end_tenure(Machine& machine, wire::Slot slot, bool has_left);
   void move_in(Machine& machine, wire::PeerId foretold);
   void update(Machine& machine, wire::Slot slot, Member now);

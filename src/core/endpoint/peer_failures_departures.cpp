@@ -22,12 +22,6 @@ std::optional<std::uint16_t> generation_of(const Machine& machine, const Member&
   return wire::seniority_of(machine.agent_id, member.incarnation).generation;
 }
 
-/// Whether that start has left, if a tenant of its slot has in the tenure `ended`.
-bool is_over(std::uint16_t generation, std::uint16_t ended) {
-  return generation == ended ||
-         (generation < ended && ended < wire::first_generation_after_a_death);
-}
-
 }  // namespace
 
 void PeerFailures::tick() {
@@ -58,7 +52,7 @@ void PeerFailures::catch_up_with(Machine& machine, const SlotRuns<std::uint16_t>
         const std::size_t count = std::min(room, part.size());
         leavers.push_back({{part.first, part.first + static_cast<int>(count - 1)}, *ended});
         room -= count;
-      } else if (is_only_presumed(member) && generation && is_over(*generation, *ended)) {
+      } else if (is_only_presumed(member) && generation && *generation <= *ended) {
         leavers.emplace_back(part, *ended);
       }
     }
@@ -86,7 +80,7 @@ void PeerFailures::believe_departures(Machine& machine) {
     const std::optional<std::uint16_t> generation = generation_of(machine, machine.members[slot]);
     if (!generation || *generation != wire::first_of_tenure(*generation)) continue;
     const std::uint16_t* ended = machine.departures.ended_tenures().find(slot);
-    if (ended != nullptr ? is_over(*generation, *ended)
+    if (ended != nullptr ? *generation <= *ended
                          : *generation == 0 && machine.departures.has_left(slot)) {
       believe_leave(machine, slot, *generation);
     }

@@ -42,9 +42,7 @@ bool PeerFailures::begin_tenure(Machine& machine, wire::Slot slot, std::uint16_t
   ledger_.note_alias(machine, *alias);
   const bool had_tenant = machine.make_member(slot).state != MemberState::unknown;
   const wire::PeerId gone = directory_.resting_place_of({machine.id, slot});
-  const bool has_left =
-      next.seated_at == last.seated_at && generation < wire::first_generation_after_a_death;
-  if (had_tenant) end_tenure(machine, slot, has_left);
+  if (had_tenant) end_tenure(machine, slot, next.seated_at == last.seated_at);
   machine.aliases.assign({slot, slot}, *alias);
   if (had_tenant)
     endpoints_.for_each([&](Endpoint& endpoint) { standings_.update(endpoint, gone); });

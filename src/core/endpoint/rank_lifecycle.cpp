@@ -350,21 +350,20 @@ SlotState& RankLifecycle::add_seat() {
   return seat;
 }
 
-/// Slots take turns, so that news of one tenant is long past before the next comes.
+/// Slots take turns, so that news of one tenant is long past before the next comes. That of an
+/// endpoint which has died is kept, in case its process was only thrown out.
 SlotState* RankLifecycle::reuse_seat() {
   Seats& seats = endpoints_.seats();
   for (std::size_t tried = 0; tried < seats.size(); ++tried) {
     SlotState& seat = seats[{static_cast<std::uint16_t>(next_to_reuse_++ % seats.size())}];
     const wire::PeerId id{directory_.self().id, seat.member.slot};
     const std::uint16_t last = wire::first_of_tenure(seat.member.generation);
-    const bool has_died = seat.member.state == MemberState::dead;
-    const int next = std::max<int>(
-        last + wire::generations_in_a_tenure,
-        has_died ? wire::first_generation_after_a_death : wire::first_reused_generation);
-    if (seat.endpoint || directory_.is_rank(id) || next > UINT16_MAX) continue;
+    const int next =
+        last == 0 ? wire::first_reused_generation : last + wire::generations_in_a_tenure;
+    if (seat.member.state != MemberState::left || directory_.is_rank(id) || next > UINT16_MAX)
+      continue;
     // A slot that has missed some turns catches up with its neighbours, so that they form a run.
-    std::uint16_t& latest = latest_tenures_[next >= wire::first_generation_after_a_death ? 1 : 0];
-    const std::uint16_t generation = latest = std::max<int>(next, latest);
+    const std::uint16_t generation = latest_tenure_ = std::max<int>(next, latest_tenure_);
     if (!directory_.alias_for(directory_.self(), id.slot, generation)) return nullptr;
     seat = {{.slot = id.slot, .generation = generation, .life = {generation}}};
     endpoints_.fill(seat);

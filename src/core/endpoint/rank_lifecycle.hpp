@@ -121,8 +121,7 @@ class RankLifecycle {
   MachineSet witnesses_;
   LastWords::Speakers last_speakers_;
   std::size_t next_to_reuse_ = 0;
-  /// The first generations of the last to begin before `first_generation_after_a_death`, and after.
-  std::array<std::uint16_t, 2> latest_tenures_{};
+  std::uint16_t latest_tenure_ = 0;  ///< The first generation of the last that has begun.
   bool liveness_changed_ = false;
 };
 

@@ -6,9 +6,8 @@
 // A slot only ever moves on, so reports can be merged in any order. Every machine opens a link when
 // it hears of a restart, so later incarnations need no such report.
 //
-// The further endpoints of a large job may be any number, so they are told in runs. Only the latest
-// tenure of a slot whose tenant has left is kept. It tells of the earlier ones, unless any has
-// died.
+// The further endpoints of a large job may be any number, so they are told in runs. A slot passes
+// to its next tenant only after a leave, so the latest tenure that has ended says all.
 #pragma once
 
 #include <utility>

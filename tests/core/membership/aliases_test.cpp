@@ -116,27 +116,13 @@ TEST(Aliases, ALeaversSlotIsUsedAgainUnderAnotherName) {
   }
 }
 
-TEST(Aliases, ADeadEndpointsSlotIsUsedAgainAndNobodyTakesItForALeaver) {
-  for (const bool misses_death : {false, true}) {
-    World world({.machines = 2});
-    use_up_slots(world, 1);
-    Process& remote = world.rank(0);
-    catch_up(remote);
-    Process& first = *world.agent(1).attach(wire::no_slot);
-    ASSERT_EQ(outcome(world, first.send(remote.id(), {})), Cause::none);
-    const wire::PeerId first_name = name_of(first, remote);
-    Outage* cut = misses_death ? &world.cut({0}) : nullptr;
-    world.run_for(6s);
-    world.kill(first);
-    world.run_for(1s);
-    Process* second = world.agent(1).attach(wire::no_slot);
-    ASSERT_NE(second, nullptr);
-    if (cut != nullptr) world.heal(*cut);
-    world.run_for(3s);
-    catch_up(remote);
-    EXPECT_EQ(outcome(world, remote.send(first_name, {})), Cause::peer_died);
-    EXPECT_EQ(outcome(world, remote.send(name_of(*second, remote), {})), Cause::none);
-  }
+/// A later tenure says that all earlier tenants have left, to a machine that has missed their ends.
+TEST(Aliases, ADeadEndpointsSlotIsNotUsedAgain) {
+  World world({.machines = 2});
+  use_up_slots(world, 1);
+  world.kill(*world.agent(1).attach(wire::no_slot));
+  world.run_for(1s);
+  EXPECT_EQ(world.agent(1).attach(wire::no_slot), nullptr);
 }
 
 }  // namespace
