@@ -1,6 +1,6 @@
 // case FOLDER PROBES: rank 0 gives rank 2 a buffer-only block and leaves, which waits for that
 // receive. Rank 1 probes PROBES times for a message of rank 0, and then waits for anybody's.
-// Rank 2 kills rank 0.
+// Rank 2 kills rank 0. With -1 for PROBES, rank 1 posts a receive instead.
 #include <signal.h>
 #include <unistd.h>
 
@@ -40,6 +40,7 @@ int main(int, char** arguments) {
       const auto seen = world.probe(Rank{0}, Tag{2});
       std::printf("the probe: %s\n", seen ? "success" : name(seen.error().cause));
     }
+    if (std::atoi(arguments[2]) < 0) std::ignore = world.receive(Rank{0}, Tag{2}, {}).wait(5s);
     Request wildcard = world.receive(any_source, any_tag, {});
     std::this_thread::sleep_for(200ms);
     std::ofstream{folder + "/posted"};
