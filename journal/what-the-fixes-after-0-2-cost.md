@@ -40,3 +40,23 @@ By a mistake in collecting the output, only each run's first step was kept, so t
 | `send`, us one way | 9.9 (8.1-11.9) | 10.1 (9.9-11.8) |
 | Barrier, us | 42.2 (33.1-44.4) | 40.3 (33.0-50.9) |
 | Allreduce of 8 B, us | 41.5 (34.8-47.5) | 40.1 (35.2-54.4) |
+
+## The fixes of lateness and growth
+
+The same method, with five runs each, on 704efb3c. The host held cores back for under 1 s in each run.
+
+| | 1eade504 | With the fixes |
+|---|---|---|
+| The full step, ms | 505 (490-547) | 504 (491-539) |
+| `send`, us one way | 9.9 (7.8-10.2) | 10.1 (7.9-11.1) |
+| Barrier, us | 35.1 (31.1-42.3) | 34.2 (34.0-43.6) |
+| Allreduce of 8 B, us | 37.0 (33.5-48.3) | 36.2 (32.9-45.2) |
+| Allreduce of 1 MB, ms | 2.49 (2.46-3.21) | 2.43 (2.32-3.06) |
+| Alltoall of 64 KB, ms | 3.83 (3.16-4.18) | 3.79 (3.19-3.86) |
+
+All ranges overlap. The costs that these don't see were measured on a busy host:
+
+- On Open MPI's own transports, an empty allreduce takes 3 to 6 us instead of none, and a nonblocking one of 4 MB about 1.7 times as long.
+- With over four machines and round trips of over 4 ms, a burst of halos takes about twice as long, within its bound.
+- A rank may hold twice its budget for buffer-only sends.
+- In a job of over 64 machines, the death of a further endpoint links its machine to all others.
