@@ -21,6 +21,12 @@ bool has_known_outcome(const Frame& frame) {
   }
 }
 
+bool is_of_roster(wire::FrameKind kind) {
+  using enum wire::FrameKind;
+  return kind == member || kind == death_notice || kind == last_word || kind == direct ||
+         kind == roster;
+}
+
 }  // namespace
 
 std::size_t Engine::receive(wire::MachineId machine, ByteView bytes) {
@@ -106,10 +112,7 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
   using namespace wire;
   const auto kind = static_cast<FrameKind>(bytes.front());
   const bool opening = machine.link.state == LinkState::opening;
-  const bool is_of_roster = kind == FrameKind::member || kind == FrameKind::death_notice ||
-                            kind == FrameKind::last_word || kind == FrameKind::direct ||
-                            kind == FrameKind::roster;
-  if (opening && !is_of_roster) return Reading::malformed;
+  if (opening && !is_of_roster(kind)) return Reading::malformed;
 
   const auto to = [&](auto& part) {
     return [&](const auto& frame, ByteView payload) {
@@ -120,15 +123,14 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
       }
     };
   };
+  const auto acknowledge = [&](const AcknowledgementFrame& frame, ByteView) {
+    if (!sender_.receive(machine, frame)) return false;
+    if (frame.parks != 0) links_.follow_parking(machine, frame.parks);
+    return true;
+  };
   switch (kind) {
     case FrameKind::acknowledgement:
-      return read<AcknowledgementFrame>(machine, bytes, Urgency::none,
-                                        [&](const AcknowledgementFrame& frame, ByteView) {
-                                          if (!sender_.receive(machine, frame)) return false;
-                                          if (frame.parks != 0)
-                                            links_.follow_parking(machine, frame.parks);
-                                          return true;
-                                        });
+      return read<AcknowledgementFrame>(machine, bytes, Urgency::none, acknowledge);
     case FrameKind::ack_request:
       return read<AckRequestFrame>(machine, bytes, Urgency::awaited,
                                    [](AckRequestFrame, ByteView) { return true; });

@@ -87,6 +87,7 @@ TEST_F(Tasks, ATestTakesOnlyAFewOfManyLongSteps) {
   Request idle = job().world().receive(Rank{0}, Tag{2}, Bytes{});
   std::array<Slow, 64> tasks;
   std::vector<Request> requests;
+  requests.reserve(tasks.size());
   for (Slow& task : tasks) {
     requests.push_back(
         Handles::request(Handles::state(idle)->session->start(task, {Operation::receive})));

@@ -1,5 +1,7 @@
 #include "net/tcp/knocker.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 
 #include "os/send_progress.hpp"
@@ -14,13 +16,21 @@ constexpr Duration time_to_answer = 2s;
 /// Knocks that only an agent has yet to answer would pile up in its queue of callers.
 constexpr Duration interval_at_slow_agent = 1s;
 
+/// Descriptors are numbered lowest first. The last few are left for endpoints that attach.
+bool is_among_the_last(const Descriptor& socket) {
+  constexpr rlim_t kept = 64;
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return static_cast<rlim_t>(socket.get()) + kept >= limit.rlim_cur;
+}
+
 }  // namespace
 
 void Knocker::knock(wire::MachineId machine, const core::Knock& knock) {
   const Instant now = Clock::now();
   if (tries_.size() >= most_tries || waits_for_agent(machine, now)) return;
   auto socket = os::dial(knock.address);
-  if (!socket) return;
+  if (!socket || is_among_the_last(*socket)) return;
   os::abort_on_close(*socket);
   poller_.watch(*socket, EPOLLOUT, {os::Source::knock, ++last_number_});
   tries_.emplace(last_number_, Try{machine, std::move(*socket),
