@@ -17,4 +17,4 @@ Using a leaver's slot again at once was argued, and not built. Each tenure takes
 
 **Cost.** A new kind of notice. In a job of over 64 machines, the death of any further endpoint now links its machine to all others, as a rank's does.
 
-**Test.** The case of this name, and `LargeJob.*`. One of those tests demanded a link for the ninth slot, and now demands that there is none until the endpoint dies.
+**Test.** The case of this name, and `LargeJob.*`. One of those tests demanded a link for the ninth slot, and now demands that there is none until the endpoint dies. `Topology.AFarewellReachesEveryoneWhoCouldBeWaiting` demanded that a group of up to 128 on over 64 machines tell all its members, and now demands that it doesn't. With that part of the fix undone, a machine had 68 links of 69 by the ninth generation.
