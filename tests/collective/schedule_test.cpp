@@ -61,8 +61,7 @@ TEST(Topology, EveryPlaceCombinesEveryMemberOnceAndInTheSameOrder) {
   });
 }
 
-/// In a large group, or one on many machines, that holds for the collectives without a root or a
-/// block for each member.
+/// In a large group, that holds for the collectives without a root or a block for each member.
 TEST(Topology, AFarewellReachesEveryoneWhoCouldBeWaiting) {
   for_each_layout([](const std::vector<Topology>& members) {
     std::vector<std::vector<int>> told(members.size());
@@ -71,12 +70,7 @@ TEST(Topology, AFarewellReachesEveryoneWhoCouldBeWaiting) {
                             {.kind = Kind::allgather, .length = 8},
                             {.kind = Kind::allreduce, .length = 1 << 20, .width = 8},
                             {.kind = Kind::broadcast, .root = members.back().self(), .length = 8}};
-    if (members.front().machine_count() > 64) {
-      // Telling all would link every two machines.
-      ASSERT_LT(told.front().size(), members.size() / 2);
-    } else if (members.size() <= 128) {
-      calls.push_back({.kind = Kind::alltoall, .length = 1 << 20});
-    }
+    if (members.size() <= 128) calls.push_back({.kind = Kind::alltoall, .length = 1 << 20});
     for (const Topology& member : members) {
       for (const Call& call : calls) {
         for (const Step& step : schedule_of(call, member).steps) {

@@ -11,10 +11,12 @@ The relays were the first guess. With only those mended, a machine still had 52 
 
 **Fix.** The news tells of further endpoints in runs of slots, with the latest tenure that has ended there. That takes one or two notices for a team of any age. A slot that has missed some tenures catches up with its neighbours when it is used again, so the runs stay few.
 The notices go before each suspicion, so a machine whose runs are too many asks for links instead. Without a link nobody would ever count a leaver as gone, so the news is believed after 6 to 12 s, when the leaver's last messages can no longer be on their way.
-A sweep's first three retries use relays on four machines, and each further one doubles that. A group on over 64 machines tells of a failure as a large one does.
+A sweep's first three retries use relays on four machines, and each further one doubles that.
+
+**Still open.** A group of up to 128 on over 64 machines was also made to tell of a failure as a large one does, and the case then held with 20 to 29 links. That was undone. It failed `Topology.AFarewellReachesEveryoneWhoCouldBeWaiting`, and an independent check, by a model, showed why that matters: on 66 machines, a gather's member waited 7.7 s for its error, until the others entered. Without that part, a machine has 68 links by the ninth generation. Larger teams don't take that path.
 
 Using a leaver's slot again at once was argued, and not built. Each tenure takes a name at every agent, and 500 machines would use up the names in 130 rounds of their slots.
 
 **Cost.** A new kind of notice. In a job of over 64 machines, the death of any further endpoint now links its machine to all others, as a rank's does.
 
-**Test.** The case of this name, and `LargeJob.*`. One of those tests demanded a link for the ninth slot, and now demands that there is none until the endpoint dies. `Topology.AFarewellReachesEveryoneWhoCouldBeWaiting` demanded that a group of up to 128 on over 64 machines tell all its members, and now demands that it doesn't. With that part of the fix undone, a machine had 68 links of 69 by the ninth generation.
+**Test.** The case of this name, which is expected to fail, and `LargeJob.*`. One of those tests demanded a link for the ninth slot, and now demands that there is none until the endpoint dies.

@@ -8,10 +8,8 @@ namespace {
 /// Within a machine, a message costs about half as much as a hop.
 constexpr std::size_t widest_local_team = 4;
 
-/// Up to this many members, a failure is told to all of them. But that links their machines, of
-/// which there must be few too.
+/// Up to this many members, a failure is told to all of them.
 constexpr std::size_t small_group = 128;
-constexpr std::size_t few_machines = 64;
 
 using TeamSizes = decltype(Grouping::team_sizes);
 
@@ -141,8 +139,8 @@ void Topology::add_rounds(Stages& stages, std::size_t nodes, std::size_t own, st
 
 std::vector<int> Topology::neighbours() const {
   std::vector<int> found;
-  const bool is_small = size() <= small_group && machine_count() <= few_machines;
-  for (std::size_t distance = 1; distance < size(); distance += is_small ? 1 : distance) {
+  for (std::size_t distance = 1; distance < size();
+       distance += size() <= small_group ? 1 : distance) {
     found.push_back(static_cast<int>((self_ + distance) % size()));
     found.push_back(static_cast<int>((self_ + size() - distance) % size()));
   }
