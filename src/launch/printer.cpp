@@ -48,6 +48,17 @@ int write_whole(int target, std::string_view bytes) {
   return 0;
 }
 
+bool is_pipe(int target) {
+  struct stat status {};
+  return ::fstat(target, &status) == 0 && S_ISFIFO(status.st_mode);
+}
+
+Duration time_on_core() {
+  timespec used{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return used.tv_sec * 1s + used.tv_nsec * 1ns;
+}
+
 /// As many whole lines as a pipe takes in one piece, or else the first line.
 std::string_view first_piece(std::string_view bytes, std::string_view ends) {
   if (bytes.size() <= PIPE_BUF) return bytes;
@@ -74,10 +85,11 @@ int print(const Text& text) {
   const ProcessLock turn = ProcessLock::at_writing(file);
   const std::string_view ends = line_ends(text.target);
   std::atomic<std::uint64_t>& open_line = (*open_lines)[file];
+  const bool in_pieces = is_pipe(text.target);
   int error = 0;
   // This process may be stopped amid any write, and lose its turn. Pieces keep lines whole then.
   for (std::string_view rest = text.bytes; !rest.empty() && error == 0;) {
-    const std::string_view piece = first_piece(rest, ends);
+    const std::string_view piece = in_pieces ? first_piece(rest, ends) : rest;
     rest.remove_prefix(piece.size());
     if (open_line != 0 && open_line != text.author) write_whole(text.target, "\n");
     open_line = piece.size() > PIPE_BUF ? amid_writing : 0;
@@ -113,9 +125,12 @@ struct Printer::Queue : std::enable_shared_from_this<Queue> {
     texts.pop_front();
     printing_since = Clock::now();
     lock.unlock();
+    const Duration used_before = time_on_core();
     const int error = print(text);
+    // The writes' own work is not the reader's doing.
+    const Duration used = time_on_core() - used_before;
     lock.lock();
-    time_printing += Clock::now() - *printing_since;
+    time_printing += Clock::now() - *printing_since - used;
     printing_since.reset();
     bytes -= text.bytes.size();
     if (loop == nullptr) return;
