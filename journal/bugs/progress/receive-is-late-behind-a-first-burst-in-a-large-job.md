@@ -10,8 +10,6 @@ But the payloads were not in the send pool, and stayed behind after all. The env
 
 **Fix.** A message whose payload the agent doesn't have in hand waits only for room for its envelope, as those do that stay behind for other reasons.
 
-The case held with that fix alone. Together with the later changes of links, its seed has a receive of 77 ms against a bound of 73, which has not been traced. So it stays open.
-
 **Cost.** None measured.
 
-**Test.** The case of this name, which is expected to fail, and `Fairness.EnvelopesWaitForNoRoomThatTheirPayloadsWillNotUse`, which doesn't depend on a seed.
+**Test.** The case of this name, and `Fairness.EnvelopesWaitForNoRoomThatTheirPayloadsWillNotUse`, which doesn't depend on a seed.
