@@ -60,3 +60,40 @@ All ranges overlap. The costs that these don't see were measured on a busy host:
 - With over four machines and round trips of over 4 ms, a burst of halos takes about twice as long, within its bound.
 - A rank may hold twice its budget for buffer-only sends.
 - In a job of over 64 machines, the death of a further endpoint links its machine to all others.
+
+## All the fixes
+
+The same method, with five runs each, on 2605b176. The host held cores back for 2.2 s in one run of 1eade504, and for at most 0.21 s in the others.
+
+| | 1eade504 | With the fixes |
+|---|---|---|
+| The full step, ms | 506 (496-529) | 514 (495-529) |
+| `send`, us one way | 10.2 (9.8-12.3) | 10.5 (7.9-10.6) |
+| Barrier, us | 35.0 (25.6-38.4) | 33.2 (28.3-35.5) |
+| Allreduce of 8 B, us | 38.8 (28.3-40.2) | 34.6 (29.5-37.8) |
+| Allreduce of 1 MB, ms | 2.15 (1.86-3.12) | 2.22 (2.07-2.58) |
+| Alltoall of 64 KB, ms | 3.57 (3.17-3.64) | 3.71 (3.58-4.02) |
+
+All ranges overlap. The last of the fixes have further costs, which were measured on a busy host or not at all:
+
+- Each loan of a block's pages takes 5 us more, and each courier one more descriptor.
+- A local atomic on an `Allocation` takes 5.5 us instead of 3.8.
+- `MPI_Waitany` and `MPI_Waitsome` poll beside other threads, and `MPI_Ialltoallw` above 64 members adds an allreduce.
+- The wire's version is 14.
+
+## With the check of the fault guard at each use
+
+The same method, with five runs each, on 2dc0adfc, and `orrery bench latency --machines 1 --ranks-per-machine 2` besides. The host held cores back for at most 0.05 s of a run. Only the launcher and the trace have changed since.
+
+| | 1eade504 | With the fixes |
+|---|---|---|
+| The full step, ms | 517 (483-530) | 521 (503-547) |
+| `send` within a machine, us one way | 0.39 (0.22-0.40) | **2.77** (2.76-2.81) |
+| `send` between machines, us one way | 9.8 (8.2-12.4) | 10.7 (10.5-12.1) |
+| Barrier, us | 33.1 (30.3-36.5) | 30.2 (24.9-32.2) |
+| Allreduce of 8 B, us | 31.9 (26.5-34.0) | **43.5** (34.1-46.3) |
+| Allreduce of 1 MB, ms | 2.00 (1.78-2.22) | 2.28 (1.73-2.55) |
+| Alltoall of 64 KB, ms | 3.56 (3.05-3.79) | 3.54 (3.22-3.82) |
+
+[That one fix](bugs/memory/bad-buffer-crashes-right-after-a-new-handler.md) is the dearest of all. Its first form also asked for empty buffers. With nothing else new, in three runs each, that took the step from 493 (490-504) to 513 (509-515) ms, the barrier from 33.0 to 39.3 us, and the allreduce of 8 B from 36.6 to 47.1.
+So the step is 1 to 4% slower. The other fixes of this series were not timed by themselves. Each batch of atomics on an `Allocation` makes two more system calls, and the wire's version is 15.

@@ -29,12 +29,12 @@ struct TeamPlan {
   int slots = 0;
   /// When spares run out, the team shrinks down to this size. 0 means that it never shrinks.
   int fewest_slots = 0;
-  /// How many machines, in different racks, keep each rank's checkpoint. Its own is one of them.
-  /// Where the machines are too few, further processes on them keep the other copies.
+  /// How many machines keep each rank's checkpoint, its own included. They are in as many racks as
+  /// can be. Where the machines are too few, further processes on them keep the other copies.
   int copies = 3;
   /// The rack of this process's machine, from 0. By default each machine is a rack of its own.
   int rack = -1;
-  /// The most that one process keeps of checkpoints, its own and others'. 0 means an equal share
+  /// What a process may keep of checkpoints. Only a restore may pass it. 0 means an equal share
   /// of half of the memory that its machine and control group allow, within its allocator's limit.
   std::uint64_t checkpoint_bytes = 0;
   /// How long to wait for a generation before giving up.
@@ -65,7 +65,7 @@ class Generation {
 
   /// Greater for each later generation, and the same at all its ranks. The first is at least 1.
   [[nodiscard]] std::uint32_t number() const;
-  /// The ranks of this generation, in context 0. Contexts from 0x7fab0000 are Orrery's own.
+  /// The ranks of this generation, in context 0. Contexts from 0x70000000 are Orrery's own.
   [[nodiscard]] Group group() const;
   /// The endpoint of that group. It leaves when the generation is revoked.
   [[nodiscard]] const Endpoint& endpoint() const;

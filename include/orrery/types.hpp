@@ -18,7 +18,7 @@ struct Strong {
 /// A position in a group, from 0.
 using Rank = Strong<struct RankKind, std::int32_t>;
 using Tag = Strong<struct TagKind, std::uint64_t>;
-/// Messages match only within one context. Values from 2^31 up are Orrery's own.
+/// Messages match only within one context. Values from 0x70000000 up are Orrery's own.
 using Context = Strong<struct ContextKind, std::uint32_t>;
 /// The right to reach one exposed region. Send it to peers as plain bytes.
 using Key = Strong<struct KeyKind, std::uint64_t>;
@@ -57,7 +57,7 @@ enum class Cause : std::uint8_t {
   truncated,      ///< The message is longer than the buffer, which holds its start.
   cancelled,
   timed_out,          ///< Only the wait ended. The operation goes on.
-  no_message,         ///< A probe that doesn't wait found nothing.
+  no_message,         ///< A probe found nothing in the time that it had.
   try_again,          ///< A budget of this endpoint is used up. Nothing was posted.
   pin_limit,          ///< Exposing the region would pass the setting `pinned_bytes`.
   envelope_limit,     ///< A probe that doesn't wait can't see what that setting holds back.
@@ -69,7 +69,7 @@ enum class Cause : std::uint8_t {
   peer_returned,      ///< The peer is back, which has not been acknowledged yet.
   self_stopped,       ///< This process did not run for a whole lease, so its peers gave it up.
   agent_lost,         ///< This machine's agent died, or was ended for its silence.
-  group_broken,       ///< A collective can't finish, because a member was lost.
+  group_broken,       ///< A member of a collective was lost, dropped it or disagreed.
   closed,             ///< This endpoint has left.
   system,             ///< The operating system refused something.
 };

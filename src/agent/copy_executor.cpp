@@ -85,7 +85,7 @@ bool CopyExecutor::execute_in_arena(std::span<Copy> copies, const ipc::RankMemor
     return Copy::Outcome::done;
   };
   const bool has_atomics = std::ranges::count(copies, Copy::Kind::update, &Copy::kind) > 0;
-  return (has_atomics ? WordLocks::with_lock_in_process(memory, hull, copy_all) : copy_all()) ==
+  return (has_atomics ? locks_.with_lock_in_arena(memory, hull, copy_all) : copy_all()) ==
          Copy::Outcome::done;
 }
 

@@ -184,7 +184,9 @@ void Sessions::tick(Instant now) {
                                         std::memory_order_relaxed);
 
     if (settings_.allow_stopped) continue;
-    engine_.rank_watched(*session.endpoint, session.pulse.feel(session.channel.rank_pulse, now));
+    const pid_t watchdog = ipc::DeathMark::thread_of(session.channel.rank_death);
+    engine_.rank_watched(*session.endpoint,
+                         session.pulse.feel(session.channel.rank_pulse, now, watchdog));
   }
 }
 

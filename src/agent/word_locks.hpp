@@ -22,6 +22,13 @@ class WordLocks {
  public:
   using Outcome = core::Copy::Outcome;
 
+  /// A shared word is locked in both.
+  struct Files {
+    Descriptor of_user;  ///< In /dev/shm, where no other user can interfere.
+    /// An event counter. Linux gives them all one inode, whatever their user or container.
+    Descriptor of_host;
+  };
+
   WordLocks() = default;
   WordLocks(const WordLocks&) = delete;
   WordLocks& operator=(const WordLocks&) = delete;
@@ -32,20 +39,17 @@ class WordLocks {
   /// calling it, gives `busy` if they are taken, and `failed` if a shared word can't be locked.
   Outcome with_lock(const ipc::RankMemory& memory, std::uint64_t word, ipc::FilePlace place,
                     absl::FunctionRef<Outcome()> update);
-  /// The same for any stretch of memory that no other process shares.
-  static Outcome with_lock_in_process(const ipc::RankMemory& memory, wire::Extent stretch,
-                                      absl::FunctionRef<Outcome()> update);
+  /// The same for any stretch of the rank's arena.
+  Outcome with_lock_in_arena(const ipc::RankMemory& memory, wire::Extent stretch,
+                             absl::FunctionRef<Outcome()> update);
 
  private:
-  /// A shared word is locked in both.
-  struct Files {
-    Descriptor of_user;  ///< In /dev/shm, where no other user can interfere.
-    /// An event counter. Linux gives them all one inode, whatever their user or container.
-    Descriptor of_host;
-  };
-
-  Outcome with_lock_of_file(ipc::FilePlace place, absl::FunctionRef<Outcome()> update);
+  static Outcome with_lock_in_process(const ipc::RankMemory& memory, wire::Extent stretch,
+                                      absl::FunctionRef<Outcome()> update);
+  Outcome with_lock_of_file(const ipc::RankMemory& memory, ipc::FilePlace place,
+                            absl::FunctionRef<Outcome()> update);
   Files borrow_files();
+  void give_back(Files files);
   Descriptor open_file_of_user();
 
   std::mutex mutex_;

@@ -41,7 +41,8 @@ Outcome<Placement> place_under_launcher(std::string agent_name) {
   return Placement{std::move(agent_name),
                    Secret(*phrase),
                    {static_cast<std::uint16_t>(*slot)},
-                   read_variable(variable::restarted) == "1"};
+                   read_variable(variable::restarted) == "1",
+                   true};
 }
 
 /// Starts the agent of a job that has one machine, and a rank in `slot` if that is one.
@@ -176,6 +177,16 @@ Outcome<Placement> place_endpoint() {
     return without_slot(*latest);
   }
   return find_place_as_endpoint().map(remember);
+}
+
+Outcome<Placement> place_beside(const Placement& first) {
+  if (first.has_launcher || ipc::connect_locally(first.agent_name, election_patience))
+    return without_slot(first);
+  return place_endpoint().map([&](Placement placement) {
+    placement.launched_as = first.launched_as;
+    placement.mpi_has_only_self = first.mpi_has_only_self;
+    return placement;
+  });
 }
 
 }  // namespace orrery::bootstrap

@@ -16,6 +16,11 @@ struct Placement {
   wire::Slot slot = wire::no_slot;
   /// By the launcher's word. No agent may have heard of a process that failed before it joined.
   bool restarted = false;
+  bool has_launcher = false;  ///< Which replaces an agent that dies.
+  // The opening of an endpoint fills in these two, as the library's own threads attach again later
+  // and must not read the environment.
+  Rank launched_as = no_rank;
+  bool mpi_has_only_self = false;  ///< Whether Open MPI is told to use no transport of its own.
 };
 
 /// This process's place as a rank: from `orrery run`, from a PMIx launcher, or as a job of one.
@@ -29,5 +34,8 @@ void withdraw_rank(std::string_view reason);
 /// Starts the agent if there is none. An agent that nobody owns exits after its last endpoint,
 /// so a caller that meets one on its way out asks again.
 Outcome<Placement> place_endpoint();
+/// The same at the agent of `first`. It reads the environment only if that agent has gone, and no
+/// launcher will replace it.
+Outcome<Placement> place_beside(const Placement& first);
 
 }  // namespace orrery::bootstrap

@@ -64,9 +64,16 @@ Outcome<JobAccess> find_job(const StatusOptions& options) {
   const auto phrase = bootstrap::given_phrase();
   if (!phrase) return tl::unexpected(phrase.error());
   if (!*phrase) return failure("--agent needs the job's secret in {}", Secret::variable);
-  return os::resolve(options.agent).and_then([&](const wire::NetworkAddress& address) {
-    return enter_through(address, Secret(**phrase), options.patience());
-  });
+  const auto addresses = os::resolve_all(options.agent);
+  if (!addresses) return tl::unexpected(addresses.error());
+  // An agent listens at only one of its host's addresses.
+  std::vector<std::string> reasons;
+  for (const wire::NetworkAddress& address : *addresses) {
+    auto job = enter_through(address, Secret(**phrase), options.patience());
+    if (job || addresses->size() == 1) return job;
+    reasons.push_back(fmt::format("at {}, {}", os::to_string(address), job.error()));
+  }
+  return failure("{}", fmt::join(reasons, "; "));
 }
 
 /// The next look then finds a machine that has moved, though all who knew of that may be gone.

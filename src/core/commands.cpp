@@ -331,8 +331,12 @@ bool Engine::execute(Endpoint& endpoint, const wire::WatchCommand& command) {
 
 bool Engine::execute(Endpoint& endpoint, const wire::DrainedCommand& command) {
   const Member* member = directory_.find(command.peer);
-  if (member != nullptr && member->state == wire::MemberState::left)
+  if (member == nullptr) return true;
+  if (member->state == wire::MemberState::left) {
     endpoint.matcher.undrained.erase(directory_.name_of(command.peer));
+  } else {
+    quarantines_.note_drained(endpoint, command.peer);
+  }
   return true;
 }
 

@@ -1,12 +1,15 @@
 #include "ipc/call_filter.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
+#include <charconv>
 #include <csignal>
 #include <fstream>
 #include <string>
@@ -22,6 +25,18 @@ std::string filters_in(const std::string& path) {
     if (line.starts_with("Seccomp")) found += line;
   }
   return found;
+}
+
+std::optional<int> number_after(std::string_view label, std::string_view text) {
+  const std::size_t start = text.find(label);
+  if (start == std::string_view::npos) return std::nullopt;
+  int number = 0;
+  const auto read = std::from_chars(text.begin() + start + label.size(), text.end(), number);
+  return read.ec == std::errc{} ? std::optional{number} : std::nullopt;
+}
+
+bool has_any_filter() {
+  return ::prctl(PR_GET_SECCOMP) > 0;
 }
 
 /// The child is made by a raw call and sends no signal at its end, so that neither the
@@ -54,8 +69,25 @@ bool survives_splicing(std::optional<pid_t> survivor) {
   return child_survives();
 }
 
-bool has_call_filter() {
-  return ::prctl(PR_GET_SECCOMP) > 0;
+FilterWatch::FilterWatch()
+    : status_(::open("/proc/self/status", O_RDONLY | O_CLOEXEC)),
+      first_count_(count_filters()),
+      had_filter_(has_any_filter()) {}
+
+bool FilterWatch::has_new_filter() {
+  if (has_new_filter_) return true;
+  const std::optional<int> count = first_count_ ? count_filters() : std::nullopt;
+  has_new_filter_ = count ? count != first_count_ : !had_filter_ && has_any_filter();
+  return has_new_filter_;
+}
+
+std::optional<int> FilterWatch::count_filters() const {
+  std::array<char, 4096> room;
+  const ssize_t length = ::pread(status_.get(), room.data(), room.size(), 0);
+  const std::string_view text(room.data(), std::max<ssize_t>(length, 0));
+  if (text.find("\nState:\tZ") != std::string_view::npos) return std::nullopt;
+  const std::optional<int> count = number_after("\nSeccomp_filters:\t", text);
+  return count ? count : number_after("\nSeccomp:\t", text);
 }
 
 }  // namespace orrery::ipc

@@ -1,29 +1,66 @@
 #include "ipc/channel.hpp"
 
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/futex.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <climits>
-
+#include <string_view>
 #include <utility>
 
-namespace orrery::ipc {
+#include "base/descriptor.hpp"
 
-const Silence& PulseWatch::feel(const std::atomic<std::uint64_t>& pulse, Instant now) {
+namespace orrery::ipc {
+namespace {
+
+/// A shorter gap between two looks leaves a rank ample time for its next pulse.
+constexpr Duration least_pause = 1s;
+/// A thread that is stopped during a freeze is runnable too, for a moment after the thaw.
+constexpr Duration time_to_stop = 100ms;
+
+/// False if the system won't say.
+bool is_runnable(pid_t process, pid_t thread) {
+  std::array<char, 64> text{};
+  *fmt::format_to(text.data(), "/proc/{}/task/{}/stat", process, thread) = '\0';
+  const Descriptor file(::open(text.data(), O_RDONLY | O_CLOEXEC));
+  const ssize_t length = ::read(file.get(), text.data(), text.size());
+  const std::string_view start(text.data(), std::max<ssize_t>(length, 0));
+  const std::size_t name_end = start.rfind(") ");
+  return name_end != std::string_view::npos && start.substr(name_end).starts_with(") R");
+}
+
+}  // namespace
+
+const Silence& PulseWatch::feel(const std::atomic<std::uint64_t>& pulse, Instant now,
+                                pid_t thread) {
   const Duration elapsed = std::max(now - std::exchange(felt_at_, now), Duration{});
   const std::uint64_t time = pulse.load(std::memory_order_relaxed);
+  awaits_waking_ |= elapsed >= least_pause;
   if (time != std::exchange(last_pulse_, time)) {
     changed_at_ = now;
     user_time_.forget();
-    const std::uint64_t age = static_cast<std::uint64_t>(now.time_since_epoch().count()) - time;
-    silence_.begins(elapsed, Duration(static_cast<Duration::rep>(age)));
+    const std::uint64_t ticks = static_cast<std::uint64_t>(now.time_since_epoch().count()) - time;
+    const Duration age(static_cast<Duration::rep>(ticks));
+    awaits_waking_ &= age > pulse_interval;
+    silence_.begins(elapsed, age);
   } else if (now - changed_at_ > pulse_interval && user_time_.has_grown()) {
+    silence_.begins(elapsed, elapsed);
+  } else if (is_waking(thread)) {
+    awaits_waking_ = false;
     silence_.begins(elapsed, elapsed);
   } else {
     silence_.continues(elapsed);
   }
   return silence_;
+}
+
+bool PulseWatch::is_waking(pid_t thread) const {
+  const Duration watched = silence_.watched();
+  return awaits_waking_ && thread != 0 && watched >= time_to_stop && watched <= pulse_interval &&
+         is_runnable(process_, thread);
 }
 
 void Channel::call_progress_thread() {

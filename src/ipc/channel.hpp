@@ -139,13 +139,19 @@ class PulseWatch {
   /// The thread that beats may wait for a core behind thousands of its own process. So if that
   /// `process` is given, and the pulse is late, its computing is a sign of life too.
   explicit PulseWatch(Duration interval, pid_t process = 0)
-      : silence_(interval), user_time_(process) {}
+      : silence_(interval), user_time_(process), process_(process) {}
 
-  const Silence& feel(const std::atomic<std::uint64_t>& pulse, Instant now);
+  /// After a pause of the watcher's own, the other side has little time to show that it has woken
+  /// too. So if the `thread` that beats is given, its waiting for a core then is a sign, once.
+  const Silence& feel(const std::atomic<std::uint64_t>& pulse, Instant now, pid_t thread = 0);
 
  private:
+  [[nodiscard]] bool is_waking(pid_t thread) const;
+
   Silence silence_;
   UserTime user_time_;
+  pid_t process_;
+  bool awaits_waking_ = false;  ///< There has been no recent sign since such a pause.
   std::uint64_t last_pulse_ = 0;
   Instant felt_at_ = Clock::now();
   Instant changed_at_ = felt_at_;

@@ -19,6 +19,10 @@ class DeathMark {
   [[nodiscard]] static bool is_on(const Fuses& fuses) {
     return (fuses.front().word.load(std::memory_order_relaxed) & FUTEX_OWNER_DIED) != 0;
   }
+  /// The thread that has set them, by its id in its own namespace, or 0.
+  [[nodiscard]] static pid_t thread_of(const Fuses& fuses) {
+    return static_cast<pid_t>(fuses.front().word.load(std::memory_order_relaxed) & FUTEX_TID_MASK);
+  }
 
  private:
   robust_list_head head_{};

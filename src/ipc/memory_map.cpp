@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <charconv>
@@ -87,14 +88,74 @@ std::optional<Query> parse(std::string_view line) {
 }
 
 /// Empty if it can't be read.
-std::string text_of(const Descriptor& file) {
+template <typename Read>
+std::string text_from(Read read) {
   std::string text;
   for (std::array<char, page_bytes> piece;;) {
-    const ssize_t count =
-        TEMP_FAILURE_RETRY(::pread(file.get(), piece.data(), piece.size(), std::ssize(text)));
+    const ssize_t count = TEMP_FAILURE_RETRY(read(std::span{piece}, std::ssize(text)));
     if (count <= 0) return count == 0 ? text : std::string();
     text.append(piece.data(), count);
   }
+}
+
+/// For a file that nobody has read yet. That needs no `pread`, which a filter is likelier to
+/// refuse.
+std::string text_of_fresh(const Descriptor& file) {
+  return text_from([&](std::span<char> piece, off_t /*offset*/) {
+    return ::read(file.get(), piece.data(), piece.size());
+  });
+}
+
+/// Takes the lines up to that mapping's off the text, which may have other lines in between.
+std::optional<Query> skip_to_mapping(std::string_view& text, std::uint64_t address) {
+  while (!text.empty()) {
+    const auto listed = parse(take_field(text, '\n'));
+    if (listed && listed->start <= address && address < listed->end) return listed;
+  }
+  return std::nullopt;
+}
+
+std::optional<Query> own_mapping_at(std::uint64_t address) {
+  const auto map = MemoryMap::of_this_process();
+  if (Query query{.address = address}; ::ioctl(map.file().get(), query_request, &query) == 0)
+    return query;
+  const std::string text = text_of_fresh(map.file());
+  std::string_view rest = text;
+  return skip_to_mapping(rest, address);
+}
+
+/// Whether that page of this process is a userfaultfd's or a device's. Nothing if the kernel won't
+/// say.
+std::optional<bool> has_other_source(std::uint64_t address) {
+  const std::string text =
+      text_of_fresh(Descriptor(::open("/proc/self/smaps", O_RDONLY | O_CLOEXEC)));
+  std::string_view rest = text;
+  skip_to_mapping(rest, address);
+  const std::size_t start = rest.find("VmFlags:");
+  if (start == std::string_view::npos) return std::nullopt;
+  rest.remove_prefix(start);
+  for (std::string_view flags = take_field(rest, '\n'); !flags.empty();) {
+    const std::string_view flag = take_field(flags);
+    if (flag == "um" || flag == "uw" || flag == "ui" || flag == "io" || flag == "pf") return true;
+  }
+  return false;
+}
+
+/// The same, and true in doubt. A sure yes is remembered, since such a mapping may have many pages
+/// to come. One that is out of date lets a page past the file's end through, and refuses no sound
+/// page.
+bool is_lazy(const Query& mapping) {
+  static constinit std::array<std::atomic<std::uint64_t>, 256> known{};
+  constexpr std::uint64_t odd = 0x9e3779b97f4a7c15;
+  const std::uint64_t digest =
+      ((mapping.inode * odd + mapping.start) * odd + mapping.end) * odd | 1;
+  if (std::ranges::any_of(known, [&](const auto& one) { return one.load() == digest; }))
+    return true;
+  if (const auto answer = has_other_source(mapping.start); answer != true)
+    return !answer.has_value();
+  static constinit std::atomic<std::size_t> next = 0;
+  known[next++ % known.size()] = digest;
+  return true;
 }
 
 /// Asks `mremap` to grow the pages in place, by so much that it can't: they would run over the main
@@ -158,6 +219,19 @@ std::optional<bool> MemoryMap::look_up_file(wire::Extent memory, SharedFile file
   return look_for(memory, {all_rights, file});
 }
 
+std::vector<wire::Extent> MemoryMap::mappings_of_others(std::string_view name,
+                                                        std::uint64_t inode) const {
+  std::vector<wire::Extent> found;
+  const std::string text = read_text();
+  for (std::string_view rest = text; !rest.empty();) {
+    const std::string_view line = take_field(rest, '\n');
+    if (line.find(name) == std::string_view::npos) continue;
+    if (const auto listed = parse(line); listed && listed->inode != inode)
+      found.push_back({listed->start, listed->end - listed->start});
+  }
+  return found;
+}
+
 FilePlace MemoryMap::ask_for_place(std::uint64_t address) const {
   Query query{.address = address};
   if (::ioctl(file_.get(), query_request, &query) != 0) return {unknown_file, address};
@@ -166,15 +240,24 @@ FilePlace MemoryMap::ask_for_place(std::uint64_t address) const {
 
 FilePlace MemoryMap::look_up_place(std::uint64_t address) const {
   const std::string text = read_text();
-  for (std::string_view rest = text; const auto listed = parse(take_field(rest, '\n'));) {
-    if (listed->start <= address && address < listed->end) return place_in(*listed, address);
-  }
-  return {unknown_file, address};
+  std::string_view rest = text;
+  const auto listed = skip_to_mapping(rest, address);
+  return listed ? place_in(*listed, address) : FilePlace{unknown_file, address};
+}
+
+std::optional<std::uint64_t> MemoryMap::end_of_lazy_mapping(std::uint64_t address) try {
+  const std::optional<Query> mapping = own_mapping_at(address);
+  if (!mapping) return UINT64_MAX;
+  return mapping->inode == 0 || is_lazy(*mapping) ? std::optional{mapping->end} : std::nullopt;
+} catch (const std::bad_alloc&) {
+  return UINT64_MAX;
 }
 
 std::string MemoryMap::read_text() const {
   const std::lock_guard only_one(reading_->mutex);
-  std::string text = text_of(file_);
+  std::string text = text_from([this](std::span<char> piece, off_t offset) {
+    return ::pread(file_.get(), piece.data(), piece.size(), offset);
+  });
   if (!text.empty()) reading_->found_long = text.size() > long_text_bytes;
   return text;
 }

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/descriptor.hpp"
 #include "wire/identity.hpp"
@@ -54,12 +55,21 @@ class MemoryMap {
   /// Whether `memory` still shows that file, to read and write, in either of those ways.
   [[nodiscard]] std::optional<bool> ask_about_file(wire::Extent memory, SharedFile file) const;
   [[nodiscard]] std::optional<bool> look_up_file(wire::Extent memory, SharedFile file) const;
+  /// Where the text lists files of that name, other than the one with that inode.
+  [[nodiscard]] std::vector<wire::Extent> mappings_of_others(std::string_view name,
+                                                             std::uint64_t inode) const;
   /// Whether the text has been found too long to be read for the sake of speed.
   [[nodiscard]] bool is_long() const { return reading_->found_long; }
   /// What is shared at that address, in either of those ways. The inode may be one of the two
   /// values below, and the offset is then the address.
   [[nodiscard]] FilePlace ask_for_place(std::uint64_t address) const;
   [[nodiscard]] FilePlace look_up_place(std::uint64_t address) const;
+  /// For a page of this process that has its rights, but which the kernel has failed to bring in.
+  /// Gives the end of its mapping if the program's own access may succeed, as with a userfaultfd
+  /// for faults in user mode. Nothing for any other page of a file, such as one past its end. That
+  /// takes a walk of all the process's pages, which a lazy mapping needs only once. It opens one
+  /// file at a time, as the process may have only one descriptor left.
+  [[nodiscard]] static std::optional<std::uint64_t> end_of_lazy_mapping(std::uint64_t address);
   static constexpr std::uint64_t no_file = UINT64_MAX;
   static constexpr std::uint64_t unknown_file = UINT64_MAX - 1;
 

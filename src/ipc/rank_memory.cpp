@@ -1,10 +1,12 @@
 #include "ipc/rank_memory.hpp"
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <thread>
 
 #include "ipc/death_mark.hpp"
+#include "ipc/heir_mark.hpp"
 #include "wire/layout.hpp"
 
 namespace orrery::ipc {
@@ -58,6 +60,19 @@ std::byte* RankMemory::shared(wire::Extent memory) const {
   auto answer = parts_.map.ask_about_file(memory, parts_.arena_file);
   if (!answer && !parts_.map.is_long()) answer = parts_.map.look_up_file(memory, parts_.arena_file);
   return answer.value_or(false) ? view : nullptr;
+}
+
+bool RankMemory::may_be_inherited(std::uint64_t address) const {
+  if (!other_arenas_)
+    other_arenas_ = parts_.map.mappings_of_others("/memfd:orrery-arena", parts_.arena_file.inode);
+  return std::ranges::any_of(*other_arenas_, [&](const wire::Extent& arena) {
+    return address - arena.address < arena.length;
+  });
+}
+
+bool RankMemory::may_have_heir() const {
+  const ByteSpan arena = parts_.arena->bytes();
+  return arena.empty() || heir_mark_in(arena).load() != 0;
 }
 
 /// Through a layered file system, other files than the arena may go by two inodes.

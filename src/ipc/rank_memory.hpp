@@ -93,6 +93,11 @@ class RankMemory {
   /// The inode of memory that is `shared`.
   [[nodiscard]] std::uint64_t arena_file() const { return parts_.arena_file.inode; }
   [[nodiscard]] std::uint64_t arena_address() const { return parts_.arena_file.address; }
+  /// Whether another process's arena lay there at the first such call, as its parent's does in a
+  /// forked child. Only one thread may call at a time.
+  [[nodiscard]] bool may_be_inherited(std::uint64_t address) const;
+  /// False only if no other process can have exposed a part of the arena. It may touch a page.
+  [[nodiscard]] bool may_have_heir() const;
   /// False only if that byte can't be one whose place in another process has the inode `file`.
   [[nodiscard]] bool may_share(std::uint64_t address, std::uint64_t file) const;
 
@@ -156,6 +161,7 @@ class RankMemory {
   Storer storer_;
   mutable bool cross_memory_;
   mutable bool found_gone_ = false;
+  mutable std::optional<std::vector<wire::Extent>> other_arenas_;
   mutable std::array<bool, std::tuple_size_v<Fuses>> fuse_taken_{};
 };
 

@@ -67,8 +67,12 @@ Outcome<pid_t> fork_process(const char* name, int orphan_signal, const std::func
   if (child < 0) return system_failure("start a process");
   if (child > 0) return child;
   ::prctl(PR_SET_NAME, name);
-  ::prctl(PR_SET_PDEATHSIG, orphan_signal);
+  set_orphan_signal(orphan_signal);
   ::_exit(::getppid() == parent ? body() : exit_status::failed);
+}
+
+void set_orphan_signal(int number) {
+  ::prctl(PR_SET_PDEATHSIG, number);
 }
 
 std::optional<Ending> reap(pid_t child, const std::function<bool(const Ending&)>& spares_group) {
@@ -86,6 +90,10 @@ bool is_ending(pid_t child) {
   // The kernel's PF_EXITING and PF_SIGNALED. A process that dumps its core has only the second.
   constexpr unsigned ending_flags = 0x4 | 0x400;
   return (status_of(fmt::format("/proc/{}", child)).flags & ending_flags) != 0;
+}
+
+pid_t parent_of(pid_t process) {
+  return status_of(fmt::format("/proc/{}", process)).parent;
 }
 
 bool has_child_in(pid_t group) {

@@ -27,6 +27,9 @@ struct Ending {
 /// `orphan_signal` if this one dies, and exits with what `body` returns.
 Outcome<pid_t> fork_process(const char* name, int orphan_signal, const std::function<int()>& body);
 
+/// Changes the signal that this process gets if its parent dies.
+void set_orphan_signal(int number);
+
 /// Reaps `child`, or any child if it is 0, without waiting. If a child that led a process group
 /// has failed, the rest of its group is killed first, while the id can mean no other, unless
 /// `spares_group` says otherwise.
@@ -43,6 +46,9 @@ std::optional<Pause> next_pause();
 
 /// Whether the child has begun to end. Its sockets close after that, and before it can be reaped.
 bool is_ending(pid_t child);
+
+/// It is 0 if the process is gone, or has no parent in this namespace.
+pid_t parent_of(pid_t process);
 
 /// Whether a child that has not been reaped is in the group, whose id then can't have been reused.
 bool has_child_in(pid_t group);

@@ -1,16 +1,18 @@
 #include "launch/descendants.hpp"
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <thread>
 #include <vector>
 
+#include "base/descriptor.hpp"
 #include "base/time.hpp"
+#include "launch/children.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -42,7 +44,7 @@ void suspend_children(pid_t parent, Instant deadline) {
     if (::getpgid(child) != ::getpgid(parent)) {
       while (runs(parent) && Clock::now() < deadline) std::this_thread::sleep_for(1ms);
     }
-    ::kill(child, SIGSTOP);
+    signal_descendant(::getpid(), child, SIGSTOP);
     suspend_children(child, deadline);
   }
 }
@@ -50,14 +52,15 @@ void suspend_children(pid_t parent, Instant deadline) {
 void resume_children(pid_t parent, bool (*is_chosen)(pid_t)) {
   for (const pid_t child : children_of(parent)) {
     resume_children(child, is_chosen);
-    if (is_chosen(child) && !is_traced(child)) ::kill(child, SIGCONT);
+    if (is_chosen(child) && !is_traced(child)) signal_descendant(::getpid(), child, SIGCONT);
   }
 }
 
 bool descends_from(pid_t process, pid_t ancestor) {
-  return std::ranges::any_of(children_of(ancestor), [process](pid_t child) {
-    return child == process || descends_from(process, child);
-  });
+  for (pid_t parent = parent_of(process); parent != 0; parent = parent_of(parent)) {
+    if (parent == ancestor) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -78,8 +81,11 @@ bool is_stopped(pid_t process) {
   return state == 'T' || state == 't';
 }
 
-void kill_descendant(pid_t process) {
-  if (descends_from(process, ::getpid())) ::kill(process, SIGKILL);
+void signal_descendant(pid_t ancestor, pid_t process, int number) {
+  // The handle comes first. If the id changes hands after that, the signal reaches nobody.
+  const auto handle = open_process(process);
+  if (handle && descends_from(process, ancestor))
+    ::syscall(SYS_pidfd_send_signal, handle->get(), number, nullptr, 0);
 }
 
 void wake_if_stopped(pid_t process) {

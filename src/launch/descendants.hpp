@@ -14,8 +14,9 @@ std::vector<pid_t> children_of(pid_t parent);
 /// By a signal, or by a debugger.
 bool is_stopped(pid_t process);
 
-/// Does nothing if the id is that of no descendant.
-void kill_descendant(pid_t process);
+/// For any process but an unreaped child of this one, since its id may pass to a stranger at any
+/// time. Does nothing if the id is that of no descendant of `ancestor`.
+void signal_descendant(pid_t ancestor, pid_t process, int number);
 
 // A shell with job control takes its child's stop for that child's end. So it must be stopped
 // before the child is, and go on only after the child has. A debugger would see the stop in any

@@ -283,7 +283,13 @@ void Hub::hand_out_table_if_all_are_here() {
     }
   }
   wire::NetworkAddress& first = table.machines[0].address;
-  if (bootstrap::is_wildcard(first)) first.host = own_address(uses_ipv4).host;
+  if (bootstrap::is_wildcard(first))
+    first.host = own_address(uses_ipv4 || plan_.listens_at_any_ipv4()).host;
+  if (plan_.listens_at_any_ipv4() && !os::is_ipv4(first)) {
+    return stop({exit_status::bad_usage,
+                 "machine 0's --listen takes only IPv4, and all others have come by IPv6; "
+                 "listen at [::] instead"});
+  }
   state_ = State::running;
   if (acceptor_) acceptor_->end_meeting();
   broadcast({.kind = Message::Kind::table, .body = table.encode()});

@@ -95,9 +95,18 @@ Outcome<> find_addresses(JobPlan& plan) {
   if (contacts->front().port == 0) return failure("'{}' needs a port, as in HOST:PORT", text);
   plan.contacts = *contacts;
   if (plan.options.listen.empty()) return {};
-  return bootstrap::parse_listen_address(plan.options.listen).map([&](const auto& address) {
-    plan.listen = address;
+  const auto listen = bootstrap::parse_listen_address(plan.options.listen);
+  if (!listen) return tl::unexpected(listen.error());
+  plan.listen = *listen;
+  if (!plan.listens_at_any_ipv4()) return {};
+  // The agent announces the address by which it has met the job. A meeting at [::] takes IPv4 too.
+  std::erase_if(plan.contacts, [&](const wire::NetworkAddress& contact) {
+    return !os::is_ipv4(contact) && !(plan.hosts_meeting() && bootstrap::is_wildcard(contact));
   });
+  if (!plan.contacts.empty()) return {};
+  return failure(
+      "--listen {} takes only IPv4, and '{}' has no such address; listen at [::] instead",
+      plan.options.listen, text);
 }
 
 Outcome<> place_machines(JobPlan& plan) {
@@ -127,6 +136,19 @@ std::filesystem::path name_folder() {
 }
 
 }  // namespace
+
+bool JobPlan::listens_at_any_ipv4() const {
+  return listen && os::is_ipv4(*listen) && bootstrap::is_wildcard(*listen);
+}
+
+void JobPlan::remove_folder() const {
+  if (folder.empty()) return;
+  // A removal gives up when another process has just taken an entry from under it.
+  std::error_code error;
+  do {
+    std::filesystem::remove_all(folder, error);
+  } while (error == std::errc::no_such_file_or_directory && ::access(folder.c_str(), F_OK) == 0);
+}
 
 tl::expected<JobPlan, Failure> JobPlan::from(const Options& options) {
   JobPlan plan{.options = options};

@@ -63,9 +63,12 @@ struct JobPlan {
   [[nodiscard]] bool hosts_meeting() const {
     return !rejoins() && options.machine_index.value_or(0) == 0;
   }
+  [[nodiscard]] bool listens_at_any_ipv4() const;
   [[nodiscard]] std::filesystem::path folder_of(wire::MachineId machine) const {
     return folder / std::to_string(machine.value);
   }
+  /// Several processes may do this at once.
+  void remove_folder() const;
   /// A machine that rejoins learns its number of ranks from the table, and deals its cores anew.
   [[nodiscard]] LocalMachine fitted_to(const wire::JobTable& table,
                                        const LocalMachine& machine) const;

@@ -54,6 +54,8 @@ void Machine::run() {
   if (!loop_.health()) give_up();
   // So that it sees the end of a program whose wrapper script has ended first.
   adopt_orphans();
+  // From here on it has something to clean up. This signal also wakes it if it is stopped.
+  set_orphan_signal(SIGCONT);
   if (seat_.hub) seat_.hub->listen(loop_, [this](auto heard) { on_message(std::move(heard)); });
   start_agent();
   const auto ran = loop_.run_until([this] {
@@ -77,6 +79,17 @@ void Machine::run() {
 void Machine::give_up() const {
   print({.bytes = fmt::format("orrery: {}\n", loop_.health().error())});
   ::_exit(exit_status::failed);
+}
+
+/// The guard may have been killed with the coordinator, and then nobody else is left to do this.
+void Machine::clean_up_if_orphaned() const {
+  if (::getppid() == coordinator_) return;
+  // The search for the others takes long on a crowded host.
+  agent_.signal(SIGKILL);
+  signal_ranks(SIGKILL);
+  kill_descendants();
+  plan_.remove_folder();
+  ::_exit(exit_status::of_signal(SIGKILL));
 }
 
 void Machine::start_agent() {
@@ -174,6 +187,7 @@ std::optional<Failure> Machine::spawn(RankProcess& rank) {
 }
 
 void Machine::on_signal(int number) {
+  clean_up_if_orphaned();
   if (number == SIGCHLD) {
     const auto spares = [this](const Ending& ending) {
       if (singletons_) singletons_->take_findings();
@@ -220,6 +234,7 @@ void Machine::resume() {
 
 void Machine::on_message(std::optional<Message> message) {
   using enum Message::Kind;
+  clean_up_if_orphaned();
   link_has_ended_ |= !message;
   if (over_ || hub_is_replaced_) return;
   if (!message || message->kind == goodbye) return lose_hub();

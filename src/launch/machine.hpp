@@ -6,6 +6,8 @@
 // A real machine is done only once it has the hub's verdict too, where that could matter.
 #pragma once
 
+#include <unistd.h>
+
 #include <list>
 #include <set>
 
@@ -78,6 +80,7 @@ class Machine {
 
   /// For a loop that the system has refused something. Its processes end with this one.
   [[noreturn]] void give_up() const;
+  void clean_up_if_orphaned() const;
   void start_agent();
   Outcome<> start_mpi_servers();
   void finish_watch_if_needless();
@@ -177,6 +180,7 @@ class Machine {
 
   const JobPlan& plan_;
   const LocalMachine& place_;
+  const pid_t coordinator_ = ::getppid();
   Seat seat_;
   EventLoop loop_;
   JobClock clock_{loop_};

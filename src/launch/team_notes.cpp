@@ -1,6 +1,9 @@
 #include "launch/team_notes.hpp"
 
 #include <sys/socket.h>
+#include <unistd.h>
+
+#include <csignal>
 
 #include "bootstrap/agent_process.hpp"
 #include "ipc/local_socket.hpp"
@@ -40,7 +43,8 @@ bool TeamNotes::read_from(Caller& caller) {
   }
   if (length >= 0 || errno != EAGAIN) return false;
   if (!caller.last_note || !is_stale_(*caller.last_note)) return true;
-  if (const auto process = ipc::trusted_peer(caller.socket)) kill_descendant(*process);
+  if (const auto process = ipc::trusted_peer(caller.socket))
+    signal_descendant(::getpid(), *process, SIGKILL);
   return false;
 }
 

@@ -1,6 +1,7 @@
 #include "launch/uplink.hpp"
 
 #include "launch/thread.hpp"
+#include "os/send_progress.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -94,9 +95,24 @@ void Uplink::hear(std::optional<Message> message) {
 void Uplink::keep_connected() {
   loop_.after(redial_pause, [this] { keep_connected(); });
   const Instant now = Clock::now();
-  if (link_.socket() && now - link_.heard_at() < doubtful_silence) return end_dials_begun_by(now);
+  if (works_both_ways(now)) return end_dials_begun_by(now);
   end_dials_begun_by(now - dial_patience);
   if (dials_.empty() || now - dials_.back().begun_at >= dial_interval) dial();
+}
+
+/// Each way of a connection backs off by itself. So after a silence, hearing the hub doesn't show
+/// that the hub will hear this machine in time.
+bool Uplink::works_both_ways(Instant now) {
+  if (!link_.socket()) return false;
+  const bool is_silent = now - link_.heard_at() >= doubtful_silence;
+  if (!is_silent && !delivered_at_silence_) return true;
+  const os::Flow flow = os::Flow::of(link_.socket());
+  if (is_silent) {
+    delivered_at_silence_ = flow.delivered;
+  } else if (!flow.has_undelivered || flow.delivered != delivered_at_silence_) {
+    delivered_at_silence_.reset();
+  }
+  return !delivered_at_silence_;
 }
 
 void Uplink::dial() {
@@ -120,6 +136,7 @@ void Uplink::advance(Dials::iterator dial) {
   if (!done) return;
   // The dialler has the last word in a handshake, so the hub takes up none of the others.
   end_dials_begun_by(Instant::max());
+  delivered_at_silence_.reset();
   link_.connect(std::move(socket));
 }
 

@@ -46,6 +46,7 @@ class Uplink {
   void run();
   void hear(std::optional<Message> message);
   void keep_connected();
+  bool works_both_ways(Instant now);
   void dial();
   void advance(Dials::iterator dial);
   Descriptor end(Dials::iterator dial);
@@ -58,6 +59,8 @@ class Uplink {
   Link link_;
   Dials dials_;                       ///< The oldest first.
   std::optional<Duration> patience_;  ///< Set once it has said goodbye.
+  /// What the connection had delivered in its last silence, until it has delivered more, or all.
+  std::optional<std::uint64_t> delivered_at_silence_;
   bool over_ = false;
 
   std::mutex mutex_;

@@ -44,11 +44,13 @@ bool Handshake::knock(const Descriptor& socket) {
   closing_.proof = secret_.prove(knock_purpose, {bytes_of(opening_), bytes_of(closing_.greeting)});
   std::vector<std::byte> packet(std::max(segment_size(socket), sizeof(Opening) + sizeof(Closing)));
   std::ranges::copy(bytes_of(closing_), std::ranges::copy(bytes_of(opening_), packet.begin()).out);
+  if (send_some(socket, packet) != packet.size()) return false;
   step_ = Step::answer;
-  return send_some(socket, packet) == packet.size();
+  return true;
 }
 
 Outcome<bool> Handshake::advance(const Descriptor& socket) {
+  if (dialler_ && is_knock() && step_ == Step::opening) return failure("the knock was not sent");
   while (step_ != Step::done) {
     const ByteSpan rest = current_message().subspan(moved_);
     const auto count = wants_to_write() ? send_some(socket, rest) : receive_some(socket, rest);

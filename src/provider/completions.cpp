@@ -25,6 +25,11 @@ bool Endpoint::wants_success(std::uint64_t flags) {
   return (flags & unreported) == 0 && ((flags & FI_COMPLETION) != 0 || !side_of(flags).selective);
 }
 
+bool Endpoint::is_injection(const Transfer& transfer) {
+  return (transfer.flags & FI_INJECT) != 0 && transfer.context == nullptr &&
+         !wants_success(transfer.flags);
+}
+
 ConstBytes Endpoint::hold_data(const Transfer& transfer, std::unique_ptr<Copy>& copy) {
   if ((transfer.flags & FI_INJECT) == 0) return {transfer.buffer};
   if (spare_copies_.empty()) spare_copies_.push_back(std::make_unique_for_overwrite<Copy>());
@@ -90,7 +95,9 @@ void Endpoint::deliver_injections() {
   if (!native_->stop_receiving()) return;
   for (Pending& pending : pending_) {
     const bool injected = (pending.flags & (FI_INJECT | FI_RECV)) == FI_INJECT;
-    if (!pending.request.valid() || !injected) continue;
+    const bool anonymous = (pending.flags & FI_SEND) != 0 && pending.context == nullptr &&
+                           pending.buffer.size() <= inject_limit;
+    if (!pending.request.valid() || (!injected && !anonymous)) continue;
     if (wants_success(pending.flags) || is_synchronous(pending.flags)) continue;
     if (const auto ended = pending.request.wait(); !ended) warn(ended.error().message());
   }

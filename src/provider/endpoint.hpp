@@ -115,13 +115,16 @@ class Endpoint : public Object<fid_ep> {
   void finish(PoolIndex index);
   void report(const Transfer& transfer, const Result<Completion>& result);
   bool wants_success(std::uint64_t flags);
+  /// Whether the caller has asked for FI_INJECT, and for no way to learn the outcome.
+  bool is_injection(const Transfer& transfer);
   /// Whether receives have their index in their context. Under selective completion a context may
   /// be anything, and fi_cancel can't tell which kind it is given.
   [[nodiscard]] bool keeps_notes() const { return contexts_are_ours_ && !receive_.selective; }
   /// The data itself, or if the caller may reuse its buffer at once, a copy.
   ConstBytes hold_data(const Transfer& transfer, std::unique_ptr<Copy>& copy);
   ssize_t cancel(void* context);
-  /// Waits for the injections that a leave would cancel. Nothing else may use the endpoint by then.
+  /// Waits for the injections that a leave would cancel, and for short sends that have neither a
+  /// context nor a completion. Nothing else may use the endpoint by then.
   void deliver_injections();
 
   // messages.cpp

@@ -14,11 +14,7 @@ ssize_t Endpoint::send(const Transfer& transfer, Tag tag) {
   const SendOptions options{.immediate = immediate_of(transfer)};
   const bool synchronous = is_synchronous(transfer.flags);
 
-  // Without a context, not even a failure could be told apart from any other.
-  if (transfer.context == nullptr && !wants_success(transfer.flags) &&
-      transfer.buffer.size() <= inject_limit) {
-    return inject(group, to, tag, {transfer.buffer}, options);
-  }
+  if (is_injection(transfer)) return inject(group, to, tag, {transfer.buffer}, options);
   std::unique_ptr<Copy> copy;
   const ConstBytes data = hold_data(transfer, copy);
   Request request = synchronous ? group.send_synchronous(to, tag, data, options)

@@ -52,9 +52,7 @@ Remote Endpoint::locate(const Transfer& transfer, Place place) const {
 
 ssize_t Endpoint::admit_update(Operation operation, const Transfer& transfer) {
   if (const int refusal = admit(transfer)) return refusal;
-  const bool is_injection = (transfer.flags & FI_INJECT) != 0 && transfer.context == nullptr &&
-                            !wants_success(transfer.flags);
-  if (!is_injection) return 0;
+  if (!is_injection(transfer)) return 0;
   const Rank to = peers_->rank_of(transfer.peer);
   if (to == no_rank) return -FI_EINVAL;
   // The fate of earlier ones tells that a member has left, and the program may never read a queue.

@@ -20,6 +20,16 @@ constexpr Duration busy_time = 20ms;
 constexpr Duration longest_counted_pause = 1s;
 /// How long a process that leaves waits for its last messages to be delivered.
 constexpr Duration parting_time = 500ms;
+/// How long rounds are put off for want of memory. The program may be waiting for one.
+constexpr Duration patience_without_memory = 3s;
+
+/// Whether there is enough for any round but those of a large team's recovery.
+bool heap_has_room() {
+  void* memory = ::operator new(64 * kibibyte, std::nothrow);
+  const bool is_there = memory != nullptr;
+  ::operator delete(memory);
+  return is_there;
+}
 
 Environment environment_for(JobHost& host, const TeamPlan& plan) {
   const Group world = host.job().world();
@@ -44,6 +54,14 @@ Driver::Driver(Job job, Group all_ranks, const TeamPlan& plan, Descriptor launch
       member_(environment_for(host_, plan)),
       reporter_(host_.job(), std::move(launcher)) {}
 
+template <typename Step>
+bool Driver::survives(Step step) {
+  if (rank::found_memory_for(step)) return true;
+  member_.note_shortage();
+  host_.trouble = rank::detail_of(rank::out_of_memory.detail);
+  return false;
+}
+
 Result<> Driver::start() {
   const auto started = thread_.start(
       "orrery-team", [this] { run(); }, thread_stack_bytes);
@@ -55,7 +73,7 @@ void Driver::stop() {
   {
     const Lock lock(mutex_);
     stopping_ = true;
-    member_.leave();
+    survives([&] { member_.leave(); });
     poll_soon();
   }
   thread_.join();
@@ -125,7 +143,7 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   if (!is_current(view)) return revoked(view);
   host_.store().put(member_.checkpoints().next_shard(), std::move(*shard));
   attempt.endpoint->spread_saves_over(spread);
-  member_.save(label);
+  if (!survives([&] { member_.save(label); })) return error(Operation::group, rank::out_of_memory);
   publish_confirmed_step();
   attempt.last_step = label.step;
   poll_soon();
@@ -191,6 +209,10 @@ void Driver::run() {
   Lock lock(mutex_);
   std::optional<Instant> parted_by;
   while (true) {
+    if (awaits_memory()) {
+      work_.wait_for(lock, idle_interval);
+      continue;
+    }
     if (poll()) busy_until_ = now_ + busy_time;
     progress_.notify_all();
     if (stopping_ && !member_.lingers() &&
@@ -203,19 +225,31 @@ void Driver::run() {
   }
 }
 
+bool Driver::awaits_memory() {
+  if (heap_has_room()) {
+    short_of_memory_since_.reset();
+    return false;
+  }
+  if (!short_of_memory_since_) short_of_memory_since_ = Clock::now();
+  return Clock::now() - *short_of_memory_since_ < patience_without_memory;
+}
+
 bool Driver::poll() {
   const Instant before = std::exchange(polled_at_, Clock::now());
   now_ += std::min(polled_at_ - before, longest_counted_pause);
   member_.set_time(now_);
-  const bool is_busy = host_.poll(member_);
-  member_.tick();
+  bool is_busy = false;
+  survives([&] { is_busy = host_.poll(member_); });
+  survives([&] { member_.tick(); });
   publish_confirmed_step();
   if (member_.checkpoints().mislabelled()) {
-    host_.trouble = "the ranks gave different steps to one save, or not all called finish";
+    host_.trouble =
+        rank::detail_of("the ranks gave different steps to one save, or not all called finish");
   } else if (member_.checkpoints().incomplete() && host_.trouble.empty()) {
-    host_.trouble = "a rank went on after its save had failed, while others had saved that step";
+    host_.trouble = rank::detail_of(
+        "a rank went on after its save had failed, while others had saved that step");
   }
-  reporter_.observe(member_, polled_at_, host_.trouble);
+  rank::found_memory_for([&] { reporter_.observe(member_, polled_at_, host_.trouble); });
   return is_busy || host_.is_sending();
 }
 

@@ -62,6 +62,11 @@ class Driver : public std::enable_shared_from_this<Driver> {
   void run();
   /// One round of the protocol. Returns whether more work is likely to follow soon.
   bool poll();
+  /// Whether the round is put off, as the heap has just run dry.
+  bool awaits_memory();
+  /// For a step of the member's. If that runs out of memory, the generation is revoked.
+  template <typename Step>
+  bool survives(Step step);
   void poll_soon();
   void publish_confirmed_step();
   [[nodiscard]] bool is_current(const View& view) const;
@@ -87,6 +92,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
   Instant now_;
   Instant polled_at_ = Clock::now();
   Instant busy_until_;
+  std::optional<Instant> short_of_memory_since_;
 };
 
 }  // namespace orrery::team

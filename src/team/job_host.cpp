@@ -1,5 +1,7 @@
 #include "team/job_host.hpp"
 
+#include "rank/api/sibling.hpp"
+
 namespace orrery::team {
 
 bool JobHost::poll(Member& member) {
@@ -41,7 +43,7 @@ void JobHost::send(Rank to, Message message) {
 
 std::optional<Address> JobHost::next_address() {
   if (!next_) {
-    auto opened = Endpoint::open();
+    auto opened = rank::open_beside(job_);
     if (!opened) {
       note(opened.error());
       return std::nullopt;
@@ -78,7 +80,9 @@ bool JobHost::take_events(Member& member) {
     if (event->rank == no_rank) continue;
     // What has befallen this process or its agent has befallen its unused endpoint too.
     if (event->rank == job_.world().rank()) retire(std::exchange(next_, {}));
-    if (is_loss || event->cause == Cause::peer_left) member.suspect(event->rank);
+    const bool was_gone = is_loss || event->cause == Cause::peer_left;
+    if (was_gone && !rank::found_memory_for([&] { member.suspect(event->rank); }))
+      member.note_shortage();
     if (!is_loss) member.trust(event->rank);
   }
   return any;
@@ -127,12 +131,17 @@ void JobHost::open_ahead(const Member& member) {
 
 void JobHost::retire(std::shared_ptr<ViewEndpoint> endpoint) {
   if (!endpoint) return;
-  Leaver& leaver = leavers_.emplace_back();
-  const auto leave = [&leaver, endpoint] {
-    endpoint->leave();
-    leaver.done = true;
-  };
-  if (!leaver.thread.start("orrery-leaver", leave, thread_stack_bytes)) leave();
+  std::list<Leaver> added;
+  bool has_started = false;
+  rank::found_memory_for([&] {
+    Leaver& leaver = added.emplace_back();
+    const auto leave = [&leaver, endpoint] {
+      endpoint->leave();
+      leaver.done = true;
+    };
+    has_started = leaver.thread.try_start("orrery-leaver", leave, thread_stack_bytes) == 0;
+  });
+  has_started ? leavers_.splice(leavers_.end(), added) : endpoint->leave();
 }
 
 void JobHost::note(const Error& error) {

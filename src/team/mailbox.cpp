@@ -19,9 +19,10 @@ Mailbox::Mailbox(Group group) : group_(std::move(group)) {
 }
 
 void Mailbox::send(Rank to, const Message& message) {
-  if (unfinished_[to] == unfinished_limit) return;
-  ++unfinished_[to];
+  int& unfinished = unfinished_[to];
+  if (unfinished == unfinished_limit) return;
   Outgoing& outgoing = outgoing_.emplace_back(Outgoing{to, encode(message)});
+  ++unfinished;
   const std::span<const std::byte> bytes = outgoing.bytes;
   const Tag tag{std::uint64_t{++serial_} << length_bits | bytes.size()};
   for (std::size_t offset = 0; offset < bytes.size(); offset += fragment_bytes) {
@@ -32,6 +33,8 @@ void Mailbox::send(Rank to, const Message& message) {
 
 Mailbox::Delivery Mailbox::poll() {
   Delivery delivery;
+  // A poll that has run out of memory may have lost one.
+  while (incoming_.size() < standing_receives) post({});
   // The count is bounded since receives fail at once for as long as a loss is unacknowledged.
   for (std::size_t left = standing_receives; left > 0 && incoming_.front().request.test(); --left) {
     Incoming incoming = std::move(incoming_.front());

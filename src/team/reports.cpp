@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "ipc/local_socket.hpp"
+#include "rank/api/errors.hpp"
 
 namespace orrery::team {
 namespace {
@@ -67,11 +68,13 @@ void Reporter::observe(const Member& member, Instant now, const std::string& tro
   using enum wire::TeamFate;
   const bool has_met_team = member.view()->number > 0;
   if (std::exchange(has_met_team_, has_met_team) != has_met_team) tell(running, "");
+  mark_spare(member);
   if (member.outcome() != Ending::running) {
     if (std::exchange(has_told_end_, true)) return;
     const wire::TeamFate failure = is_agreed(member.outcome()) ? failed : given_up;
-    return tell(member.outcome() == Ending::finished ? finished : failure,
-                explain(member, trouble));
+    std::string reason;
+    rank::found_memory_for([&] { reason = explain(member, trouble); });
+    return tell(member.outcome() == Ending::finished ? finished : failure, reason);
   }
   const View& view = *member.view();
   const bool is_new = std::exchange(seen_view_, view.number) != view.number;
@@ -107,6 +110,17 @@ void Reporter::post_figures() {
     for (const auto& [tag, value] : recovery.encode()) {
       figures_.push_back(group->receive(group->rank(), {tag, value}, std::span<std::byte>()));
     }
+  }
+}
+
+/// The loss of the agent fails the receive, which is then posted again.
+void Reporter::mark_spare(const Member& member) {
+  const bool is_spare =
+      member.outcome() == Ending::running && member.view()->number > 0 && !member.has_slot();
+  if (spare_mark_ && (!is_spare || spare_mark_->test())) spare_mark_.reset();
+  if (!is_spare || spare_mark_) return;
+  if (const auto group = job_.world().with_context(wire::team_report_context)) {
+    spare_mark_ = group->receive(group->rank(), wire::team_spare_tag, std::span<std::byte>());
   }
 }
 

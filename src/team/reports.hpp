@@ -1,5 +1,5 @@
 // Puts a team's recoveries and its end into words, and tells the launcher if that wants to know.
-// It also keeps the latest recoveries where `orrery status` finds them.
+// It also keeps the latest recoveries, and whether this is a spare, where `orrery status` looks.
 #pragma once
 
 #include <deque>
@@ -29,6 +29,7 @@ class Reporter {
   [[nodiscard]] std::string describe(const wire::TeamRecovery& recovery) const;
   void note_recovery(const View& view, Duration took);
   void post_figures();
+  void mark_spare(const Member& member);
   void tell(wire::TeamFate fate, const std::string& text) const;
 
   const Job& job_;
@@ -40,6 +41,7 @@ class Reporter {
   std::optional<Instant> stalled_since_;  ///< From a revocation until a later view is restored.
   std::deque<wire::TeamRecovery> recoveries_;  ///< The latest comes first.
   std::vector<Request> figures_;
+  std::optional<Request> spare_mark_;
 };
 
 }  // namespace orrery::team

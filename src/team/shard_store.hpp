@@ -53,7 +53,8 @@ class ShardStore {
     return found == held_.end() ? nullptr : found->second;
   }
   void drop(ShardId id) {
-    if (auto entry = held_.extract(id)) dropped_.push_back(std::move(entry.mapped()));
+    if (auto entry = held_.extract(id))
+      rank::found_memory_for([&] { dropped_.push_back(std::move(entry.mapped())); });
   }
   /// Keeps the memory of `count` dropped shards at most.
   void trim(std::size_t count) { dropped_.resize(std::min(count, dropped_.size())); }

@@ -344,13 +344,13 @@ struct SearchCommand {
 struct WatchCommand {
   CommandKind kind = CommandKind::watch;
   /// The peer is done sending, and has nothing for that receive. From the answer on, it has left
-  /// for this endpoint, even if it never finishes its leave.
+  /// for this endpoint, which hears of its loss only after a DrainedCommand.
   std::uint8_t is_in_vain = 0;
   std::array<std::uint8_t, 2> unused{};
   PeerId peer;
 };
 
-/// No message is left of a peer that is no rank and has left, so its name may be used again.
+/// Nothing is left to receive of a leaver, so its name may be used again, or its loss be told.
 struct DrainedCommand {
   CommandKind kind = CommandKind::drained;
   std::array<std::uint8_t, 3> unused{};

@@ -13,6 +13,8 @@
 namespace orrery::wire {
 
 inline constexpr Context team_report_context{0x7fab0007};
+/// A process that has no slot in a running team keeps a receive with this tag in that context.
+inline constexpr Tag team_spare_tag{0xffff'ffff};
 
 struct TeamRecovery {
   /// The tag is the generation above the kind of figure, and the mask is its value.

@@ -1,10 +1,13 @@
 #include "agent/copy_executor.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include <fstream>
 #include <thread>
 
+#include "ipc/heir_mark.hpp"
 #include "ipc/own_memory.hpp"
 
 namespace orrery::agent {
@@ -134,6 +137,46 @@ TEST(CopyExecutor, TwoAgentsOfOneProcessLoseNoUpdate) {
     ByteView bytes = mapping->bytes();
     EXPECT_EQ(take<std::uint64_t>(bytes), 2 * additions);
   }
+}
+
+Copy::Outcome add_in_arena(const test::OwnMemory& own, const ipc::RankMemory& memory) {
+  Copy copy = add_one_to(own.arena.bytes().data());
+  CopyExecutor().execute({&copy, 1}, memory);
+  return copy.outcome;
+}
+
+TEST(CopyExecutor, ALockOfTheHostCountsOnlyForAnArenaThatHasAnHeir) {
+  const test::OwnMemory own;
+  const ipc::RankMemory memory = own.open().value();
+  constexpr std::uint64_t room = std::uint64_t{1} << 60;
+  const auto start = static_cast<off_t>(4 * room + memory.arena_file() * 0x9e3779b97f4a7c15 % room);
+  const struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = 8};
+  Descriptor counter(::eventfd(0, 0));
+  if (::fcntl(counter.get(), F_OFD_SETLK, &lock) != 0) GTEST_SKIP() << "an eventfd takes no locks";
+  EXPECT_EQ(add_in_arena(own, memory), Copy::Outcome::done);
+  ipc::heir_mark_in(own.arena.bytes()).store(1);
+  EXPECT_EQ(add_in_arena(own, memory), Copy::Outcome::busy);
+  counter = {};
+  EXPECT_EQ(add_in_arena(own, memory), Copy::Outcome::done);
+  EXPECT_EQ(own.arena.bytes().front(), std::byte{2});
+}
+
+TEST(CopyExecutor, WithoutDescriptorsOnlyAnArenaThatHasAnHeirRefusesAtomics) {
+  const test::OwnMemory own;
+  const ipc::RankMemory memory = own.open().value();
+  // The sanitizer needs a pipe whenever it first checks a type.
+  ASSERT_EQ(add_in_arena(own, memory), Copy::Outcome::done);
+  rlimit usual{};
+  ::getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &none), 0);
+  const Copy::Outcome alone = add_in_arena(own, memory);
+  ipc::heir_mark_in(own.arena.bytes()).store(1);
+  const Copy::Outcome inherited = add_in_arena(own, memory);
+  ::setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_EQ(alone, Copy::Outcome::done);
+  EXPECT_EQ(inherited, Copy::Outcome::failed);
+  EXPECT_EQ(own.arena.bytes().front(), std::byte{2});
 }
 
 /// A copy of the text answers no query, like the map of a kernel before Linux 6.11.

@@ -54,6 +54,8 @@ void run(Input input) {
   const auto greeting = input.any<wire::Greeting>();
   Side dialler(Handshake::as_dialler(same_secret ? secret : other, greeting));
   Side acceptor(Handshake::as_acceptor(secret, greeting.wanted));
+  if (greeting.purpose == wire::Purpose::knock)
+    require(dialler.handshake.knock(dialler.sockets.near), "a knock leaves in one piece");
   dialler.advance();
 
   for (int turn = 1; turn <= 16; ++turn) {

@@ -56,5 +56,24 @@ TEST_F(PulseOfABusyProcess, IsMissedFromItsLastBeatOnceItIsStopped) {
   for (int looks = 1; looks <= 20; ++looks) EXPECT_EQ(look().length(), looks * interval);
 }
 
+TEST_F(PulseOfABusyProcess, IsStillMissedAfterTheWatchersPauseIfItIsStopped) {
+  stop_it();
+  now_ += 5s;
+  for (int looks = 1; looks <= 20; ++looks)
+    EXPECT_EQ(watch_.feel(pulse_, now_ += interval, child_).watched(), looks * interval);
+}
+
+/// The test's own thread is runnable whenever it looks. A stale pulse keeps user time out of it.
+TEST(PulseAfterTheWatchersPause, IsExcusedOnceWhileItsThreadIsRunnable) {
+  constexpr Duration interval = 25ms;
+  PulseWatch watch(interval, ::getpid());
+  std::atomic<std::uint64_t> pulse{0};
+  Instant now = Clock::now();
+  heartbeat(pulse, now);
+  watch.feel(pulse, now += 5s, ::gettid());
+  for (int looks = 1; looks <= 10; ++looks)
+    EXPECT_EQ(watch.feel(pulse, now += interval, ::gettid()).found_sign(), looks == 5) << looks;
+}
+
 }  // namespace
 }  // namespace orrery::ipc

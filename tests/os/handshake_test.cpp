@@ -54,6 +54,11 @@ TEST_F(HandshakeTest, AKnockIsAnsweredAtOnceAndOnlyByTheAgentThatIsWanted) {
   }
 }
 
+TEST_F(HandshakeTest, AKnockThatWasNotSentIsNotAnswered) {
+  Handshake knocker = Handshake::as_dialler(secret, {.purpose = wire::Purpose::knock});
+  EXPECT_FALSE(knocker.advance(sockets.far).has_value());
+}
+
 TEST_F(HandshakeTest, OnlyAnAgentAcceptsAKnock) {
   Handshake knocker = Handshake::as_dialler(secret, {.purpose = wire::Purpose::knock});
   ASSERT_TRUE(knocker.knock(sockets.far));

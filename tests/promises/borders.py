@@ -63,9 +63,13 @@ def ignored_successor() -> Story:
     story.op("send", SEND, 2, 10.3, life=4, mine=22, peer=0, context=2, tag=1)
     story.op("wildcard", RECEIVE, 0, 9, done=13.3, peer=-1, context=2, tag=1, source=2, cause="peer_returned")
     story.op("ack", ACK, 0, 15, done=15, peer=2, tag=RESTARTED, theirs=22)
-    story.op("news", EVENT, 0, 14.9, peer=2, tag=RESTARTED, theirs=22, cause="peer_left")
+    story.op("news", EVENT, 0, 10.3, peer=2, tag=RESTARTED, theirs=22, cause="peer_left")
+    story.plant("the event came after the error", news=dict(post=14.9))
+    story.plant("it came just before", news=dict(post=13.2))
+    story.plant("it came a second late", news=dict(post=11.2))
     story.plant("never told of the successor", news=dict(peer=1))
     story.plant("the restart was slow", successor=dict(post=12))
+    story.plant("so was its acknowledgement", successor=dict(post=12), ack=dict(post=13.5, done=13.5), wildcard=dict(done=15.2))
     story.plant("before 3 s", wildcard=dict(done=13.05))
     story.plant("acknowledged in time", ack=dict(post=13, done=13))
     story.plant("posted after the acknowledgement", wildcard=dict(post=15.1, done=15.2))
@@ -74,6 +78,22 @@ def ignored_successor() -> Story:
     story.plant("the message is the leaver's", send=dict(life=2, mine=12, post=9))
     for field, value in dict(post=14, peer=1, context=1, tag=0).items():
         story.plant(f"the message has another {field}", send={field: value})
+    return story
+
+
+def successor_of_an_absent_rank(kind: str, ranks: list[int]) -> Story:
+    """Rank 0 takes the event when a fault that excuses no error is over."""
+    story = ignored_successor()
+    del story.variants[1:]
+    story.fault(kind, ranks, 10)
+    story.faults[-1] |= dict(hard=False, dead=False)
+    for name, times in dict(news=dict(post=19.1), wildcard=dict(done=19.1), ack=dict(post=19.2, done=19.2)).items():
+        story.ops[name] |= times
+    story.plant("the event came well after that", news=dict(post=19.6))
+    if ranks:
+        story.fault(kind, [1], 19)
+        story.faults[-1] |= dict(hard=False)
+        story.plant("another rank was stopped", news=dict(post=28.1))
     return story
 
 
@@ -171,6 +191,7 @@ def blame(member_is_hit: bool) -> Story:
 
 def misjudged() -> list[str]:
     stories = [ignored_successor(), neighbour_of_a_survivor(), address_of_a_stopped_survivor(), failed_mpi_receive()]
+    stories += [successor_of_an_absent_rank("stop_rank", [0]), successor_of_an_absent_rank("compute", [])]
     stories += [message_to_oneself(RankRules), message_to_oneself(EndpointRules), shared_failure(), blame(False), blame(True)]
     return [
         f"{story.rule}: {why}"

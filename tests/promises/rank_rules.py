@@ -414,9 +414,19 @@ class RankRules(RequestRules, Timeline):
                 (op.length + 1, op.length + 1) if op.ok else (least, most + 1)
             )
 
+    def ready_since(self, event):
+        """The earliest time at which that event can have been ready. A rank looks for events every 0.4 s, unless it is paused
+        or told to compute. The record doesn't say which rank was told so."""
+        since = event.post - S // 2
+        absences = [f for f in self.pauses if event.rank in f["ranks"]] + [f for f in self.faults if f["kind"] == "compute"]
+        for f in sorted(absences, key=lambda f: -f["healed"]):
+            if f["begin"] < event.post and since <= f["healed"]:
+                since = min(since, f["begin"] - S // 2)
+        return since
+
     def ignored_a_successor(self, op):
         """Whether a message of a failed leaver's successor can have waited for that wildcard, with its event unacknowledged for 3 s.
-        The record doesn't say when the event was ready, so those run from the successor's join."""
+        Those run from the successor's join, or from when the event can have been ready if that is later."""
         left = max(
             (x for x in self.of[LEFT] if x.rank == op.source and x.post + 3 * S < op.done),
             key=lambda x: x.post,
@@ -434,12 +444,15 @@ class RankRules(RequestRules, Timeline):
         ]
         until = min([op.done] + acks)
         return any(
-            any(e.tag == RESTARTED and e.theirs == s.mine for e in self.told[op.life, op.source])
+            any(
+                e.tag == RESTARTED and e.theirs == s.mine and self.ready_since(e) + 3 * S < until
+                for e in self.told[op.life, op.source]
+            )
             and self.born.get(s.mine, s).post + 3 * S < op.done
             and (s.rank, s.peer, s.context) == (op.source, op.rank, op.context)
             and s.life > left.life
             and op.tag in (-1, s.tag)
-            and max(ended + 3 * S, s.post, op.post) < until
+            and max(ended + 3 * S, self.born.get(s.mine, s).post + 3 * S, s.post, op.post) < until
             for s in self.of[SEND]
         )
 

@@ -47,6 +47,11 @@ void starve_local_calls(const Job& job) {
   starve("send_buffered",
          [&] { return good(world.send_buffered(self, Tag{1}, std::span{bytes})); });
   starve("a refusal", [&] { return !world.send(Rank{99}, Tag{1}, {}).wait(); });
+  const Error death{.operation = Operation::receive, .cause = Cause::peer_died, .peer = self};
+  starve("message", [&] { return death.message().ends_with("the peer died"); });
+  allocations_left = 0;
+  require(death.message() == "peer_died", "a message without memory names its cause");
+  allocations_left = plenty;
   starve("statistics", [&] { return good(job.statistics()); });
 
   std::vector<Request> requests;

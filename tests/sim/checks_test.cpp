@@ -165,6 +165,45 @@ TEST(SuccessorChecks, AMessageIsTimedFromTheAcknowledgementOfItsSendersArrival) 
   EXPECT_THAT(verdict_on_successors_message(false, 60ms), HasSubstr("promise 5"));
 }
 
+/// The sender is lost and leaves, and two successors come and go. Its message is received as the
+/// loss is acknowledged, or seems to be only as the first one's arrival is, seconds later.
+std::string verdict_on_lost_leavers_message(bool is_successor_lost, bool is_late) {
+  CheckedWorld world({.machines = 3});
+  Process& receiver = world.rank(1);
+  Process& sender = world.rank(0);
+  sender.send(receiver.id(), {});
+  world.run_for(1s);
+  world.stop(sender);
+  world.run_for(5s);
+  world.resume(sender);
+  sender.leave();
+  world.run_for(1s);
+  catch_up(receiver);
+  Operation& receive = receiver.receive(sender.id(), {});
+  world.run_for(1s);
+  EXPECT_TRUE(receive.succeeded());
+  Process& successor = *world.restart_leaver(sender);
+  world.run_for(1s);
+  const wire::PeerReport arrival = receiver.reports.back();
+  EXPECT_EQ(arrival.change, PeerChange::restarted);
+  is_successor_lost ? world.kill(successor) : void(successor.leave());
+  world.run_for(1s);
+  is_successor_lost ? world.agent(0).attach({0}) : world.restart_leaver(successor);
+  world.run_for(1s);
+  receiver.acknowledge(arrival);
+  world.run_for(1ms);
+  if (is_late) receive.completed = world.moment();
+  return world.verdict();
+}
+
+TEST(SuccessorChecks, ALeaversMessageIsNotTimedFromTheAcknowledgementOfItsSuccessor) {
+  for (const bool is_successor_lost : {false, true}) {
+    SCOPED_TRACE(is_successor_lost);
+    EXPECT_EQ(verdict_on_lost_leavers_message(is_successor_lost, false), "");
+    EXPECT_THAT(verdict_on_lost_leavers_message(is_successor_lost, true), HasSubstr("promise 5"));
+  }
+}
+
 TEST_F(Checks, APeersDeathDoesNotExplainABadBuffer) {
   world.kill(world.rank(1));
   Operation& send = world.rank(0).send(world.rank(1).id(), {.length = megabyte});
@@ -527,6 +566,40 @@ std::string verdict_on_failed_claim(bool is_older_than_loss) {
 TEST(StuckStoreChecks, OnlyAClaimFromBeforeTheLastLossRepeatsThat) {
   EXPECT_EQ(verdict_on_failed_claim(true), "");
   EXPECT_THAT(verdict_on_failed_claim(false), HasSubstr("after the news of its origin's end"));
+}
+
+/// A claim's sender is stopped and resumes. Its write gets stuck, and it is stopped again.
+std::string verdict_on_claim_after_second_stop(bool gives_it_away) {
+  CheckedWorld world({.machines = 2});
+  Process& target = world.rank(0);
+  Process& writer = world.rank(1);
+  const Operation& exposing = target.expose(page_bytes);
+  writer.send(target.id(), {});
+  Operation& claim = target.receive(wire::any_peer, {.mode = wire::ReceiveMode::claim});
+  world.run_for(1s);
+  world.stop(writer);
+  world.run_for(5s);
+  world.resume(writer);
+  world.run_for(1s);
+  catch_up(target);
+  catch_up(writer);
+  target.agent().hold_up(target, 6s);
+  writer.access(target.id(), exposing.region, {wire::AccessMode::write});
+  world.run_for(100ms);
+  world.stop(writer);
+  world.run_for(4500ms);
+  Operation receive = target.receive_claimed(claim, 8);
+  EXPECT_TRUE(target.stuck_at && !receive.done());
+  receive.report = {.cause = Cause::peer_stopped, .peer = writer.id()};
+  if (gives_it_away) world.accesses.completed(receive);
+  world.run_for(2s);
+  return world.timeline.violation();
+}
+
+TEST(StuckStoreChecks, AClaimsErrorIsNewsOfASecondLossWithTheSameCause) {
+  EXPECT_EQ(verdict_on_claim_after_second_stop(false), "");
+  EXPECT_THAT(verdict_on_claim_after_second_stop(true),
+              HasSubstr("after the news of its origin's end"));
 }
 
 /// A successor's write is stuck, and a wildcard fails for the unacknowledged death before it.

@@ -88,8 +88,8 @@ TEST(BacklogChecks, ARankThatWakesHasOnlyTheTimeOfItsCopiesToReadOfALoss) {
 }
 
 /// A rank's deadline for a loss passes in a stop or a holdup. As that ends, its machine is paused
-/// so many times, 1 us apart. Then it runs for 20 ms.
-std::string verdict_after_pauses(bool is_held_up, int pauses, bool is_told) {
+/// so many times, 1 us apart. Then it runs for `time`.
+std::string verdict_after_pauses(bool is_held_up, int pauses, bool is_told, Duration time = 20ms) {
   constexpr int messages = 200;
   CheckedWorld world({.machines = 2, .ranks_per_machine = 2, .rank_delay = 4ms});
   Process& receiver = world.rank(0);
@@ -114,18 +114,24 @@ std::string verdict_after_pauses(bool is_held_up, int pauses, bool is_told) {
     world.wake(world.agent(0));
     world.run_for(1us);
   }
-  world.run_for(20ms);
+  world.run_for(time);
   return world.timeline.violation();
 }
 
-TEST(BacklogChecks, ItGetsThatTimeAfterAHoldupTooAndAfterEachPause) {
-  for (const bool is_held_up : {false, true}) {
-    for (const int pauses : {0, 1, 2}) {
-      SCOPED_TRACE(fmt::format("held up: {}, pauses: {}", is_held_up, pauses));
-      EXPECT_EQ(verdict_after_pauses(is_held_up, pauses, true), "");
-      EXPECT_THAT(verdict_after_pauses(is_held_up, pauses, false), HasSubstr("has not been told"));
-    }
+TEST(BacklogChecks, ItGetsThatTimeAfterEachPause) {
+  for (const int pauses : {0, 1, 2}) {
+    SCOPED_TRACE(pauses);
+    EXPECT_EQ(verdict_after_pauses(false, pauses, true), "");
+    EXPECT_THAT(verdict_after_pauses(false, pauses, false), HasSubstr("has not been told"));
   }
+}
+
+TEST(BacklogChecks, AHoldupExplainsOneMillisecondAfterItsEndWhateverIsLeftToCopy) {
+  EXPECT_EQ(verdict_after_pauses(true, 0, true), "");
+  EXPECT_EQ(verdict_after_pauses(true, 1, true), "");
+  EXPECT_EQ(verdict_after_pauses(true, 0, false, 900us), "");
+  EXPECT_THAT(verdict_after_pauses(true, 0, false, 1100us), HasSubstr("has not been told"));
+  EXPECT_THAT(verdict_after_pauses(true, 1, false, 1us), HasSubstr("has not been told"));
 }
 
 /// A survivor's receive fails for a leaver, whose messages went with the last agent. This pretends

@@ -52,5 +52,26 @@ TEST_F(WithheldNews, TwoLossesThatWaitFailNoWildcardOnceTheOneBeforeIsAcknowledg
   EXPECT_TRUE(wildcard.ended_with(Cause::peer_died));
 }
 
+/// The new agent of the writer's machine is not told of the leave before the store has landed.
+TEST(LeaveBehindAStuckStore, DoesNotWaitForTheWritersMachineOnceItHasFailed) {
+  Simulated world{{.machines = 3, .ranks_per_machine = 2, .network = {.latency = 5ms}}};
+  world.meets = {late_errors_in_holdups};
+  Process& target = world.rank(0);
+  const Operation& exposing = target.expose(page_bytes);
+  world.talk(world.rank(2), target);
+  world.talk(target, world.rank(4));
+  target.agent().hold_up(target, 7s);
+  world.rank(2).access(target.id(), exposing.region, {wire::AccessMode::write});
+  world.run_for(100ms);
+  ASSERT_TRUE(target.stuck_at);
+  world.cut({2});
+  const Operation& leave = target.leave();
+  world.run_for(100ms);
+  world.crash(1, true);
+  world.replace_agent(1).attach({0});
+  EXPECT_EQ(world.outcome(leave, 8s), Cause::peer_unreachable);
+  EXPECT_LT(world.now() - target.holdups.back().second, 10ms);
+}
+
 }  // namespace
 }  // namespace orrery::sim

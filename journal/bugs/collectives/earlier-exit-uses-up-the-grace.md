@@ -11,4 +11,13 @@ The agent must still hear of broken groups in bounded time. They age in two batc
 
 **Cost.** In a run of deaths, the agent hears of a broken group up to 400 ms later than it did.
 
-**Test.** The case of this name.
+**Test.** The case of this name. It has failed once since, in a run in which several cases beside it took 1.5 to 2.3 times as long as before. A stall is the likely cause, but that is inferred.
+
+| Jobs on a host with a load of about 60 | Failed |
+|---|---|
+| 104 undisturbed, on four cores or one | 0 |
+| 332 with ranks and agents stopped at random for up to 10 or 60 ms | 0 |
+| 153 with such stops of up to 120 or 500 ms | 19 |
+
+Twelve of those 19 were looked at. Each had the same message, and in each the members' ends were over 600 ms apart, which is more than the promised 400 ms. So no race was found, and the case's verdict is unchanged. It now prints when a rank has failed, and what the launcher said. Running it alone on all cores was tried, and a review by a model refused that as a lighter workload.
+

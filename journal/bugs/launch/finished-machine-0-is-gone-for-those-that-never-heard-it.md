@@ -8,4 +8,6 @@
 
 **Fix.** A farewell says whether its sender knows that every machine has finished, and the receiver takes its word, unless the machine that it misses has rejoined. That needs one machine that has heard from all the lost ones. If machine 0 and a distant one both go after finishing, there may be none, and the status is then 1.
 
+**Cost.** One bit of the heartbeat, which changes the wire.
+
 **Test.** The case of this name, which fails without the fix.

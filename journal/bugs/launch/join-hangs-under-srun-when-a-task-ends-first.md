@@ -13,6 +13,16 @@ unless the task exits with 0.
 Slurm's own tools don't tell either. The controller still lists the step as running on both nodes, and `sstat` shows no process. The node's `slurmstepd` is gone, so it has no such step, just as
 a node that has yet to start it. Only `srun` knows, and a task can't ask it.
 
+Probing the silent node was tried too, in a PMIx client that asks for one of its rank's keys beside the fence. Slurm then has to send to that node's `slurmstepd`. It logs that this has failed, but never tells the client.
+
+| The other node's task | The probe | The fence |
+|---|---|---|
+| Has ended, be it rank 0 or rank 1 | No answer | Slurm's own timeout, after 301 s |
+| Waits 15 s for its node's prolog | Success after 15.5 s | The same |
+| Computes for 100 s first | Success after 100 s | The same |
+
+So all three look alike until the task joins, and the wait ends only with Slurm's limit on a fence.
+
 **Cost.** None.
 
-**Test.** `tests/cases/join-hangs-under-srun-when-a-task-ends-first`, which is expected to fail.
+**Test.** `tests/cases/launch/join-hangs-under-srun-when-a-task-ends-first`, which is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** The meeting listens at each of the name's addresses that the host has. That alone let the machines meet, but their ranks then lost each other, as machine 0's agent had only the IPv6 address. Listening at all addresses cured that, but [opened the agent to every network](../security/meeting-by-name-opens-an-agent-to-every-network.md). A third machine that has both had [a bug of its own](machine-without-ipv6-loses-a-peer-that-has-both.md).
 
+**Cost.** A listening socket for each further address of the name.
+
 **Test.** The case of this name, which now runs a collective too.

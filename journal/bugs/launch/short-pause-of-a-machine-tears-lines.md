@@ -8,4 +8,6 @@
 
 **Fix.** It came with [the fix for a frozen machine](frozen-machine-blocks-the-output-of-the-others.md). A turn is now taken only after a stop of 3 s, for which the machine counts as lost anyway.
 
+**Cost.** A stopped machine holds up the others' output for up to 3 s, and not 0.1 s. Output is also written in pieces of whole lines of up to 4 KB, which takes more system calls. The time was not measured.
+
 **Test.** The case of this name, which fails without the fix.

@@ -7,7 +7,7 @@
 **Cause.** The news of a leave waits for its turn at each hop, and the successor pings every machine at once. Whoever met it first dropped the news, and lost the leaver with the old agent.
 
 **Fix.** A machine passes on what it knows before it takes the successor. That alone left 2 of 833 wildcards failing, in both runs. So the successor also tells of the further endpoints that the ledger has as left, in the pong that introduces it.
-A pong has room for 19 runs. Ranks are not told of in this way, so theirs is still a race, though a narrower one.
+A pong has room for 19 runs. [Ranks came later](agent-killed-after-a-ranks-leave-fails-wildcards-in-a-large-job.md).
 
 **Cost.** A successor's pongs are longer until it has a link.
 

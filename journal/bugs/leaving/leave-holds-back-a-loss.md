@@ -14,6 +14,9 @@ A leave that returned its error and let a thread finish was built in fbcbce4, an
 took the end of such a process for its leave. The unfinished sends to live peers would still be lost then, and a released manual says that a leave which gives this error has gone ahead.
 To have the live peer collect the bytes within its budget [needs a new protocol](wildcard-waits-behind-a-leavers-send.md), and would not help past 8 MB.
 
+No fix can cover every length. Take a live peer that posts its receive after 6 s, and a message of more than its budget for unexpected bytes. At 5 s the bytes are still on the leaver's machine, as the contract's limits demand.
+Promise 4 wants the leave to have returned by then, and the machine may go as soon as it has. So one of the late error, the lost message and the overdrawn budget is bound to happen.
+
 **Cost.** If the live peer waits for the leaver's recovery before it receives, both wait for ever. A `flush` before the leave avoids that.
 
 **Test.** `tests/cases/leave-holds-back-a-loss`, which is marked as open.

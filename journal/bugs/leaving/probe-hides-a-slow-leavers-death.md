@@ -8,7 +8,7 @@
 
 **Fix.** A receive or probe that asks is deferred until the answer has come, and so is its cancel. None asks while a stall keeps a message from it, and the news of a last send empties the pair's ring first.
 
-**What remains.** A receive that was already waiting asks when the news comes. If it is cancelled within that round trip to the agent, it gives `cancelled`, and only the next one gives `peer_left`.
+**What remained.** A receive that was already waiting asks when the news comes. If it was cancelled within that round trip to the agent, it gave `cancelled`, until [a further fix](wildcard-misses-the-death-of-a-known-leaver.md).
 
 **Cost.** The endpoint's later receives wait for that one round trip.
 

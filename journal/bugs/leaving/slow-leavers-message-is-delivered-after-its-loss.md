@@ -16,6 +16,6 @@ The agent decides both, so an error and a loss can't cross. If the leaver's agen
 | Set the messages aside after all | `peer_left` has promised that they stay. |
 | Have the library swallow the event | The agent's quarantine, and so the next event, would follow from something that the application never saw. |
 
-**Cost.** The first `peer_left` of a slow leaver takes a round trip to the agent. The `standing` and `watch` records each have a new field. A wildcard of a rank that has had that error doesn't fail for that peer any more.
+**Cost.** The first `peer_left` of a slow leaver takes a round trip to the agent. The `standing` and `watch` records each have a new field. A wildcard of a rank that has had that error didn't fail for that peer any more, until [a further fix](wildcard-misses-the-death-of-a-known-leaver.md).
 
 **Test.** The case of this name, and `LastSend.ADeathIsALossToAPeerThatHasNotHadPeerLeft`. The simulation's checks count a leave only from its farewell, so they can't judge the other verdict.

@@ -8,4 +8,6 @@
 
 **Fix.** An overtaken acknowledgement of the rank's own loss still ends that mourning. The library passes on only events of the present agent, and the first of those is the loss of the last one.
 
+**Cost.** One more test for each acknowledgement. The time was not measured.
+
 **Test.** The case of this name.

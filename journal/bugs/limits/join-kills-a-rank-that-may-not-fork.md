@@ -8,4 +8,6 @@
 
 **Fix.** A rank never tries. One whose filters are not its agent's goes without couriers, which costs its blocks a copy.
 
+**Cost.** Such a rank's blocks take one more copy, even if its filter would allow `splice`. The time was not measured.
+
 **Test.** The case of this name, which fails without the fix.

@@ -8,4 +8,6 @@
 
 **Fix.** [Previews](starved-rank-hangs-in-dropping-an-earlier-send.md) pass those arrivals.
 
+**Cost.** That of the previews: one comparison for each report, and a new layout of the channel. The time was not measured.
+
 **Test.** The case of this name, which fails without the fix.

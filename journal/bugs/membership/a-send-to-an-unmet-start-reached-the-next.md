@@ -9,4 +9,6 @@ The send succeeded, and the second endpoint received the message. That breaks pr
 
 **Fix.** All waits end before any name is looked up.
 
+**Cost.** A list of the waits that have ended, and a second pass over it. The time was not measured.
+
 **Test.** `UnmetStarts.ASendToOneThatIsNeverMetDoesNotReachTheNextInItsSlot`.

@@ -9,4 +9,6 @@ It did so whenever any news of the peer was withheld, even if the loss itself ha
 
 **Fix.** It does so only if that very loss is withheld. The serials of withheld events are kept in a set for that, which costs nothing while no store is stuck.
 
+**Cost.** An entry in that set for each withheld event, and a look into it for each loss or overtaken acknowledgement. The time was not measured.
+
 **Test.** `WithheldNews.AnOlderEventsAcknowledgementDoesNotCoverALossThatWasTold`.

@@ -9,4 +9,6 @@ The write landed after that, when the target might have repaired its region.
 
 **Fix.** `Quarantine::earlier_lost_serial` passes over losses that are withheld.
 
+**Cost.** A look into the set of withheld events for each loss. The time was not measured.
+
 **Test.** `WithheldNews.TwoLossesThatWaitFailNoWildcardOnceTheOneBeforeIsAcknowledged`.

@@ -14,7 +14,7 @@
 | Wrap `sigaction` and `pthread_sigmask` | That misses nothing in a program that links the library, but does nothing where it is loaded later, as under MPI or Python. |
 | Install the handler again | A program's handler may pass signals back, and the two would call each other for ever. |
 
-What is left is [a change and a bad buffer within one tick](bad-buffer-crashes-right-after-a-new-handler.md).
+That left [a change and a bad buffer within one tick](bad-buffer-crashes-right-after-a-new-handler.md), so it now asks at each use after all.
 
 **Cost.** A reading of the coarse clock for each use of a buffer: a local message took 0.64 us instead of 0.61, on a busy host. A program that blocks or handles the signals makes one or two system calls for each.
 

@@ -8,4 +8,6 @@
 
 **Fix.** Both ends give them back as soon as the slice is stuck or stranded. What is left of it is one copy by the agent, which needs no registration.
 
+**Cost.** A stuck or stranded slice no longer counts against the pin budget. A slice that gets stuck costs a walk over its machine's local slices. The time was not measured.
+
 **Test.** The case of this name.

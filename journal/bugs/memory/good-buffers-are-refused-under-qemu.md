@@ -8,4 +8,6 @@
 
 **Fix.** A "no" from the text is checked against a new opening of it, which only a call that is about to fail pays for. Touching the pages instead would bring in all of a long buffer.
 
+**Cost.** Where the text is used, a bad buffer costs a second reading of `/proc/self/maps`. The time was not measured.
+
 **Test.** The case of this name.

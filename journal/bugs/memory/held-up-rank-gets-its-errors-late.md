@@ -4,7 +4,7 @@
 
 | What is late | Why |
 |---|---|
-| An operation whose own buffer is in the copy, a withdrawal of that memory, and a leave | Nothing interrupts a store, so promise 3 forbids what promise 4 demands. A stuck load could be let go under the contract's exception for late reads, which was not widened for this. |
+| An operation whose own buffer is in the copy, a withdrawal of that memory, and a leave | Nothing interrupts a store, so promise 3 forbids what promise 4 demands. A stuck load could be let go under the contract's exception for late reads, which was not widened for this. A leave that succeeds may take [one more round trip](../leaving/failed-leave-outlasts-its-stuck-store.md). |
 | The loss of a peer whose write or atomic is in the copy, and all errors that name it | The application may repair what the dead peer was writing, and the store would land on that. |
 | The loss of a peer whose message has matched and can't be placed | The message must come before the loss. It may be in a batch with the stuck one, share a page with it, or have found the ring half full. Failing its receive instead would drop a confirmed message, which a peer that resumes expects to have been kept. |
 | Matches, once an error waits for one of the rows above, and so the losses of their senders | A receive that has failed would seem to wait on while a later one takes its message. |

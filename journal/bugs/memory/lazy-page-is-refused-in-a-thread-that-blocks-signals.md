@@ -8,6 +8,6 @@
 
 **Fix.** Where the kernel's own access fails, the rights of the mapping decide. The kernel gives the same answer for such a page as for one past the end of a file, and only `/proc/self/smaps` tells them apart, at a cost that grows with the process.
 
-**Cost.** In such a thread a page past the end of a file crashes again, as it did before the kernel stood in. Each lazy page costs a look at the map of memory.
+**Cost.** In such a thread a page past the end of a file crashed again, until [a further fix](page-past-a-files-end-crashes-a-thread-that-blocks-signals.md). Each lazy page costs a look at the map of memory.
 
 **Test.** The case of this name.

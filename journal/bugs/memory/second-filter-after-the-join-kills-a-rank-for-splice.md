@@ -6,7 +6,11 @@
 
 **Cause.** `prctl` tells only whether a thread has any filter.
 
-**Fix.** None. Only `/proc/thread-self/status` counts them, and one read of that took 13 us. Every job in a container would pay that for each loan of 48 KB or more, and a descriptor for each courier.
-To read it once in a few milliseconds would miss a program that sets its filter between two blocks.
+**Fix.** Only a status in `/proc` counts them, so a courier now reads that before each loan, through a descriptor that it keeps. To read it once in a few milliseconds would miss a program that sets its filter between two blocks.
+It is the main thread's status, since a courier that opened its own could meet the filter first. The agent could read it too, but a filter would then have the whole way to the courier to slip in.
 
-**Test.** The case of this name, which is marked as open.
+**What remains.** A filter that comes in the microseconds between that read and the call still kills. So does a second one before Linux 5.9, without `/proc`, or once the main thread has ended, where only `prctl` is left to ask.
+
+**Cost.** 5.4 us for each loan of 48 KB to 1 MB, and a descriptor in the rank for each courier. A rank that puts a filter on its main thread alone lends no pages from then on.
+
+**Test.** The case of this name.

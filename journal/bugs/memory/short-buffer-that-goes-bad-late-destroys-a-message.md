@@ -9,7 +9,7 @@
 **Fix.** Such a message is only lent to its receive. A gap keeps its place among the unexpected messages, and it goes back there if the copy fails. A claimed one stays with its claim.
 A tentative match was rejected as before: it stops all matching in the context for one slow page, which `stuck-payload-keeps-its-place` forbids.
 
-**What remains.** Later messages could pass it, until [a further fix](../matching/later-message-passes-a-short-one-whose-buffer-goes-bad.md). If the sender has been lost or replaced during the copy, or is no rank and has left, the message is still gone, and the error says so.
+**What remains.** Later messages could pass it, until [a further fix](../matching/later-message-passes-a-short-one-whose-buffer-goes-bad.md). If the sender was lost or replaced during the copy, or was no rank and left, the message was still gone, until [a third](lent-message-is-lost-with-news-of-its-sender.md).
 
 **Cost.** A node for each short copy that is put off, and one more test when a message is taken from its queue.
 

@@ -8,4 +8,6 @@
 
 **Fix.** The processor has no right to write alone, so the rank can read such memory. Now the agent can too: `RankMemory::read` goes through `/proc/PID/mem` where a call by id has failed on memory that is only writable. That covers strided buffers and atomics as well. Only a read that has failed pays for it.
 
+**Cost.** A read that has failed takes up to two looks at the map of memory, and write-only memory then a read through the file. The time was not measured.
+
 **Test.** The case of this name.

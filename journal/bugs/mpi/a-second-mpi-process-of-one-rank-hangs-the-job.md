@@ -10,4 +10,6 @@
 
 **Also seen.** In 1 of 20 jobs on a busy host, a survivor of MPICH 4 aborted before the killed rank's machine had reaped that rank, and the launcher named the survivor. That has [a page of its own](mpich-survivor-is-named-for-a-killed-rank.md).
 
+**Cost.** A rank that runs another MPI program between `MPI_Init` and `MPI_Finalize` must clear that one's environment, or the job stops.
+
 **Test.** `PmixServer.ASecondMpiProcessOfOneRankStopsTheJob` and `PmixPort.AnotherUserCannotAbortTheJob`.

@@ -13,6 +13,6 @@ Over Orrery, each `MPI_Ialltoallw` has a tag of its own, and a member remembers 
 
 **Cost.** On Open MPI's own transports, a sparse all-to-all sends to every member, and a long nonblocking allreduce goes by recursive doubling, as the blocking one does.
 Among four ranks of a very busy host, one of 4 MB took 4.1, 5.2 and 6.5 ms, against 2.3, 3.1 and 4.0 before, in turn. A dense `MPI_Alltoallv` of 8 B was no slower.
-Over Orrery, an `MPI_Ialltoallw` of up to 64 members sends to each. A larger one doesn't, as that would link every two machines, so there the receiver of a block that was wrongly left out waits for it.
+Over Orrery, an `MPI_Ialltoallw` of up to 64 members sends to each. A larger one doesn't, as that would link every two machines, and [settles a tally](mpi-ialltoallw-waits-for-a-block-of-count-0.md) instead.
 
 **Test.** The case of this name.

@@ -8,4 +8,6 @@
 
 **Fix.** Such a type gets Open MPI's own flag for a description that has lost its elements. A conversion then uses the full one.
 
+**Cost.** One flag is set when such a type is committed. The time was not measured.
+
 **Test.** That case on Open MPI 5. It now also packs shorts with a stride of three bytes.

@@ -8,4 +8,6 @@
 
 **Fix.** Open MPI's TCP uses the family of machine 0's agent everywhere. A machine whose agent has the other takes its own address on the route to machine 0.
 
+**Cost.** On such a machine, Open MPI's TCP listens at another address than the agent, which `--listen` has not chosen.
+
 **Test.** The case of this name.

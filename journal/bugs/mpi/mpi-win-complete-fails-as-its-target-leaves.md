@@ -8,4 +8,6 @@
 
 **Fix.** A target that has confirmed the whole epoch no longer fails it by leaving. One that has left anything unanswered still does.
 
+**Cost.** None is known. The time was not measured.
+
 **Test.** The case `mpi-win-wait-hides-a-loss`, whose last epoch is such a one.

@@ -8,7 +8,7 @@
 
 **Fix.** [Windows were mended first](mpi-first-window-fails-among-70-machines.md): among 70 machines one takes a machine from 8 links to 15.
 Over 64 members, a graph's edges now pass by all of them in short reductions, and each keeps its own. A ring then adds no link to the 8, where it took a machine to 69. Routing each edge along the binomial graph would move fewer bytes, but on Open MPI's own transports only collectives are watched for losses.
-A graph with over 128 edges for each member still takes the all-to-alls.
+A graph with over 128 edges for each member [is routed](mpi-dense-graph-links-every-two-machines.md).
 
 **Cost.** One reduction for every 341 edges of the graph.
 

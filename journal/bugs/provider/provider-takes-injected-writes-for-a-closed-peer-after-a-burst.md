@@ -8,4 +8,6 @@
 
 **Fix.** Each injected write or atomic first collects the finished requests. One write is now accepted, and the rest are refused.
 
+**Cost.** A look for finished requests before each such injection. The time was not measured.
+
 **Test.** The case of this name.

@@ -14,6 +14,7 @@ The notices go before each suspicion, so a machine whose runs are too many asks 
 A sweep's first three retries use relays on four machines, and each further one doubles that.
 
 **Still open.** A group of up to 128 on over 64 machines was also made to tell of a failure as a large one does, and the case then held with 20 to 29 links. That was undone. It failed `Topology.AFarewellReachesEveryoneWhoCouldBeWaiting`, and an independent check, by a model, showed why that matters: on 66 machines, a gather's member waited 7.7 s for its error, until the others entered. Without that part, a machine has 68 links by the ninth generation. Larger teams don't take that path.
+Members of a large group now [pass farewells on](../collectives/large-gather-fails-late-at-an-early-member.md) without entering. That does not make the change safe, as small groups would then get [what remains of that bug](../collectives/large-gather-fails-late-before-most-have-its-group.md).
 
 Using a leaver's slot again at once was argued, and not built. Each tenure takes a name at every agent, and 500 machines would use up the names in 130 rounds of their slots.
 

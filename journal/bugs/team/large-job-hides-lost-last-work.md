@@ -8,4 +8,6 @@
 
 **Fix.** A farewell now says whether its sender has lost a machine at its last work, and after a loss every machine waits for every farewell. The receiver believes it only if it misses some machine too. Passing the loss on at once was rejected, as the machine may only be behind a cut that heals. It takes one bit of the heartbeat.
 
+**Cost.** That bit changes the wire.
+
 **Test.** The case of this name, which fails without the fix.

@@ -8,4 +8,6 @@
 
 **Fix.** [The farewells](large-job-hides-lost-last-work.md) tell the new agent. Since there may be no other machine, an agent also tells its launcher as soon as such a machine is lost, and the launcher keeps that across a replacement. It counts only if some machine is still missing at the end. An agent that dies within the 3 s that it needs to notice the loss, with no other witness, still forgets.
 
+**Cost.** A flag in the launcher, and a pass over the machines at their last work whenever the agent works out its news. The time was not measured.
+
 **Test.** The case of this name, which fails without the fix.

@@ -8,4 +8,6 @@
 
 **Fix.** A machine tells the hub of any failure of a rank that it ends with, so the coordinator need not guess from an exit status.
 
+**Cost.** One more message to the hub from a machine that ends with a failure.
+
 **Test.** The case of this name, which fails without the fix.

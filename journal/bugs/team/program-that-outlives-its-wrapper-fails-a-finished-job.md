@@ -8,4 +8,6 @@
 
 **Fix.** Each run of a rank has a number, which its notes carry, and each process sends a note as it makes its team. The launcher kills one whose run has failed. Only booking the notes to their run was rejected: the old program would then do the rank's last work with nobody waiting for it.
 
+**Cost.** One more note from each process, and the variable `ORRERY_TEAM_RUN`. A program that outlives its wrapper loses its work.
+
 **Test.** The case of this name, which fails without the fix.

@@ -8,4 +8,6 @@
 
 **Fix.** A process tells its launcher when it has first heard from the team. Once any process has given up, a rank that has failed four times since it last did so is not started again. Counting the ranks that are left was rejected, since machines may rejoin. So was a fixed number of restarts, as a team may run for weeks after a minority has given up.
 
+**Cost.** One more note from each process. A rank whose fifth try would have reached a team that still runs is done without, if some process has given up.
+
 **Test.** The case of this name, which fails without the fix.

@@ -8,4 +8,6 @@
 
 **Fix.** Before the first view, a leaver stays for any leader that it doesn't know to be leaving. So destroying such a spare's Team can take as long as the patience.
 
+**Cost.** That wait in `~Team`, for up to the plan's `patience`.
+
 **Test.** The case of this name, which fails without the fix.

@@ -8,4 +8,6 @@
 
 **Fix.** Under `recover`, the coordinator of a machine without the hub continues that one process within 5 s of any stop. It can't wait for the team's end, of which only the stopped process would hear.
 
+**Cost.** One look at `/proc` every 5 s. Under `recover`, that process can't be kept stopped, except by a debugger.
+
 **Test.** The case of this name, which fails without the fix.

@@ -8,4 +8,6 @@
 
 **Fix.** No operation ends before its post, and no time is below 0.
 
+**Cost.** An operation that is dated to end before its post is drawn with no length.
+
 **Test.** `Timeline.ARecordingThatWasCutBeforeItsLastPostHasNoNegativeTimes`, which fails without the fix.

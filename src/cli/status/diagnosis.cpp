@@ -157,9 +157,10 @@ void find_standstill(const JobSnapshot& job_snapshot, std::vector<Finding>& find
   }
   std::vector<PartyIndex> waiting;
   for (PartyIndex party = 0; party < stuck.size(); ++party) {
+    const Party& details = job_snapshot.parties[party];
     if (stuck[party] > 0) {
       waiting.push_back(party);
-    } else if (job_snapshot.parties[party].absence == Cause::none) {
+    } else if (details.absence == Cause::none && !details.is_spare) {
       return;
     }
   }

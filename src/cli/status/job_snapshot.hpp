@@ -21,6 +21,7 @@ struct Party {
   int process = 0;    ///< 0 unless it is attached.
   Cause absence = Cause::none;
   bool holds_senders = false;
+  bool is_spare = false;         ///< It has no slot in its team's generation.
   std::uint64_t operations = 0;  ///< Listed or not, like the next two.
   std::uint64_t messages = 0;
   std::uint64_t losses = 0;

@@ -35,10 +35,12 @@ void extract_recoveries(JobSnapshot& job_snapshot, std::size_t rank_count) {
   std::erase_if(job_snapshot.operations, [&](const Entry& entry) {
     const wire::Pending& pending = entry.pending;
     if (!is_kept_posted(pending)) return false;
-    if (pending.context == wire::team_report_context)
+    Party& party = job_snapshot.parties[entry.party];
+    if (pending.context == wire::team_report_context) {
+      party.is_spare |= pending.tag == wire::team_spare_tag;
       figures.push_back({pending.tag, pending.ignore});
-    std::uint64_t& count = job_snapshot.parties[entry.party].operations;
-    count -= count > 0 ? 1 : 0;
+    }
+    party.operations -= party.operations > 0 ? 1 : 0;
     return true;
   });
   job_snapshot.recoveries = wire::TeamRecovery::decode(figures, rank_count);

@@ -5,8 +5,8 @@
 
 namespace orrery::cli {
 
-/// Fills in the recoveries. It also removes the receives that a team always keeps posted, since no
-/// program waits for those.
+/// Fills in the recoveries, and marks the spares. It also removes the receives that a team always
+/// keeps posted, since no program waits for those.
 void extract_recoveries(JobSnapshot& job_snapshot, std::size_t rank_count);
 
 struct LostPlaces {

@@ -16,13 +16,23 @@ struct Point {
   std::int64_t time = 0;
 };
 
+bool is_eager(const Transfer& send) {
+  return send.carrier == Protocol::eager && send.posted.synchronous == 0;
+}
+
+bool needs_peers_post(const Transfer& transfer) {
+  using enum wire::Activity;
+  const wire::Activity activity = transfer.posted.activity;
+  return activity == receive || activity == probe || (activity == send && !is_eager(transfer));
+}
+
 /// The other end, unless this is a send that did not need its receive.
 const Transfer* awaited_partner(const Recording& recording, const Transfer& transfer) {
   if (!transfer.partner) return nullptr;
   const Transfer& partner = recording.transfers[*transfer.partner];
   const bool is_send = transfer.posted.activity == wire::Activity::send;
-  const bool is_eager = transfer.carrier == Protocol::eager && transfer.posted.synchronous == 0;
-  return is_send && (is_eager || transfer.completed < partner.posted.time) ? nullptr : &partner;
+  return is_send && (is_eager(transfer) || transfer.completed < partner.posted.time) ? nullptr
+                                                                                     : &partner;
 }
 
 /// A receive that was posted only after its sender had begun to wait for it.
@@ -98,9 +108,6 @@ class Walk {
   void pass_wait(const TracedWait& wait) {
     const Transfer* transfer = awaited_in(wait);
     if (transfer == nullptr) return pass(Kind::other_wait, wait.start, nullptr);
-    const bool is_local =
-        transfer->posted.peer.machine == recording_.endpoints.at(here_.owner).place.machine;
-    const Kind kind = is_local ? Kind::local : Kind::network;
     const Transfer* later = predecessor_in(wait, *transfer) != nullptr ? transfer : nullptr;
     if (const Transfer* partner = awaited_partner(recording_, *transfer);
         partner != nullptr &&
@@ -109,10 +116,24 @@ class Walk {
     }
     // Clocks that differ can lead the path in a circle, so it follows each transfer only once.
     if (later == nullptr || !followed_.insert(transfer).second)
-      return pass(kind, wait.start, transfer);
-    pass(kind, later->posted.time, transfer);
+      return pass_transfer(wait.start, *transfer);
+    pass_transfer(later->posted.time, *transfer);
     here_.owner = later->owner;
     post_ = later;
+  }
+
+  void pass_transfer(std::int64_t since, const Transfer& transfer) {
+    const TracedEndpoint& own = recording_.endpoints.at(here_.owner);
+    const wire::PeerId peer = transfer.posted.peer;
+    if (peer.machine == own.place.machine) return pass(Kind::local, since, &transfer);
+    if (transfer.partner || !needs_peers_post(transfer) || peer == wire::any_peer ||
+        recording_.machines.contains({own.job, peer.machine}))
+      return pass(Kind::network, since, &transfer);
+    // Only from then on is it known that the peer had posted.
+    const bool is_send = transfer.posted.activity == wire::Activity::send;
+    if (const Transfer::Time met = is_send ? transfer.moving : transfer.matched)
+      pass(Kind::network, std::max(since, *met), &transfer);
+    pass(Kind::untraced, since, &transfer);
   }
 
   /// A collective posts many transfers within one wait, so the path may be at one of those posts.

@@ -14,6 +14,7 @@ struct Delay {
     late_post,   ///< It was not in a wait, while a sender waited for it to post a receive.
     network,     ///< Both ends had posted a transfer between machines.
     local,       ///< Both ends had posted a transfer within a machine.
+    untraced,    ///< The rank waited for a peer whose machine has no part in the recording.
     other_wait,  ///< The rank was in a wait that no recorded transfer ended.
   };
 

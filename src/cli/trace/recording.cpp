@@ -35,6 +35,7 @@ class FileReader {
   FileReader(Recording& recording, const wire::TraceHeader& header, const wire::JobTable& table,
              Ranks& ranks, Processes& processes)
       : recording_(recording), header_(header), ranks_(ranks), processes_(processes) {
+    recording.machines.emplace(header.agent_id.job, header.agent_id.machine);
     for (Rank rank; rank.value < std::ssize(table.ranks); ++rank.value) {
       ranks_[{header.agent_id.job, table.ranks[rank.value]}] = rank;
     }

@@ -53,6 +53,7 @@ struct Recording {
 
   std::vector<Transfer> transfers;  ///< Each endpoint's are in the order posted.
   std::map<Incarnation, TracedEndpoint> endpoints;
+  std::set<std::pair<std::uint64_t, wire::MachineId>> machines;  ///< With a file, by their job.
   std::vector<std::vector<TracedWait>> waits;  ///< Of each process, in the order of their starts.
   std::int64_t start = INT64_MAX;
   std::int64_t end = 0;

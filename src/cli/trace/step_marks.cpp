@@ -2,7 +2,24 @@
 
 #include <algorithm>
 
+#include "wire/team_recovery.hpp"
+
 namespace orrery::cli {
+namespace {
+
+/// Whether a team has recovered, and its last generation has fewer ranks than `count`. It tells of
+/// that by receives, which are recorded like any other.
+bool outnumbers_last_generation(std::size_t count, const Recording& recording) {
+  std::vector<wire::TeamRecovery::Figure> figures;
+  for (const Transfer& transfer : recording.transfers) {
+    if (transfer.posted.context == wire::team_report_context)
+      figures.push_back({transfer.posted.tag, transfer.posted.sequence});
+  }
+  const auto recoveries = wire::TeamRecovery::decode(figures, 0);
+  return !recoveries.empty() && count > recoveries.back().size;
+}
+
+}  // namespace
 
 std::vector<Series> find_series(const Recording& recording) {
   Series all;
@@ -13,7 +30,9 @@ std::vector<Series> find_series(const Recording& recording) {
     processes.insert(endpoint.process);
   }
   if (all.empty()) return {};
-  if (processes.size() == all.size()) return {all};
+  // Where spares have replaced all working ranks, no process has marked in two generations.
+  if (processes.size() == all.size() && !outnumbers_last_generation(all.size(), recording))
+    return {all};
 
   const auto marks_of = [&](Incarnation owner) -> const auto& {
     return recording.endpoints.at(owner).marks;

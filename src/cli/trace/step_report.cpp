@@ -59,6 +59,7 @@ Table::Row describe(const Delay& delay) {
     case Delay::Kind::late_post: return row("late post", " kept the sender waiting for its ");
     case Delay::Kind::network: return row("network", " waited for its ");
     case Delay::Kind::local: return row("local copy", " waited for its ");
+    case Delay::Kind::untraced: return row("peer not in trace", " waited for its ");
     default: return row("other wait", "");
   }
 }

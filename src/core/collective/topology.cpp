@@ -8,9 +8,6 @@ namespace {
 /// Within a machine, a message costs about half as much as a hop.
 constexpr std::size_t widest_local_team = 4;
 
-/// Up to this many members, a failure is told to all of them.
-constexpr std::size_t small_group = 128;
-
 using TeamSizes = decltype(Grouping::team_sizes);
 
 std::size_t product_of(const TeamSizes& sizes) {
@@ -137,13 +134,17 @@ void Topology::add_rounds(Stages& stages, std::size_t nodes, std::size_t own, st
   }
 }
 
-std::vector<int> Topology::neighbours() const {
+std::vector<int> Topology::relays(std::size_t size, int self) {
   std::vector<int> found;
-  for (std::size_t distance = 1; distance < size();
-       distance += size() <= small_group ? 1 : distance) {
-    found.push_back(static_cast<int>((self_ + distance) % size()));
-    found.push_back(static_cast<int>((self_ + size() - distance) % size()));
+  for (std::size_t distance = 1; distance < size; distance += size <= small_group ? 1 : distance) {
+    found.push_back(static_cast<int>((self + distance) % size));
+    found.push_back(static_cast<int>((self + size - distance) % size));
   }
+  return found;
+}
+
+std::vector<int> Topology::neighbours() const {
+  std::vector<int> found = relays(size(), self_);
   for (const Stages& met : {short_stages_, stages(fewest_)}) {
     for (const Stage& stage : met) {
       for (const Contributor& contributor : stage.contributors) found.push_back(contributor.rank);

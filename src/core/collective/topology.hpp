@@ -65,6 +65,8 @@ class Topology {
  public:
   /// A hop between machines costs far more than a short message, so a team may be this large.
   static constexpr std::size_t widest_team = 8;
+  /// Up to this many members, a failure is told to all of them.
+  static constexpr std::size_t small_group = 128;
 
   /// `machines` has each member's, numbered from 0 in the order in which they first appear.
   Topology(std::vector<int> machines, int self);
@@ -113,6 +115,9 @@ class Topology {
   /// Whom a member tells that it has failed: everybody in a small group, and else those whom it
   /// meets most, and those a power of two away.
   [[nodiscard]] std::vector<int> neighbours() const;
+  /// Those of the neighbours that the ranks alone decide, some of them twice. A farewell that each
+  /// member passes on to these reaches all.
+  static std::vector<int> relays(std::size_t size, int self);
 
  private:
   /// `nodes` are the machines, or the members of the only one, and `node_at` gives one's lane.

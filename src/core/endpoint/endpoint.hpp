@@ -81,6 +81,16 @@ struct Quarantine {
   }
 };
 
+/// A peer for which an endpoint has been given `peer_left` amid its leave. That promises that its
+/// messages stay, so the endpoint must not hear that it was lost until it has taken them.
+struct KnownLeaver {
+  Incarnation incarnation;
+  bool is_drained = false;
+  /// Its machine was holding messages back, of which no envelope here would tell if they were lost.
+  bool was_held_back = false;
+  Cause untold_loss = Cause::none;
+};
+
 struct Endpoint {
   explicit Endpoint(wire::PeerId identity) : id(identity) {}
 
@@ -127,7 +137,7 @@ struct Endpoint {
 
   [[nodiscard]] bool knows_as_leaver(wire::PeerId peer, const Member& member) const {
     const auto found = known_leavers.find(peer);
-    return found != known_leavers.end() && found->second == member.incarnation;
+    return found != known_leavers.end() && found->second.incarnation == member.incarnation;
   }
 
   Quarantine* quarantine(wire::PeerId peer) {
@@ -192,9 +202,7 @@ struct Endpoint {
   /// Those that had left when it attached to a new agent, so that their messages went with the old
   /// one. No event tells of them, so they count as lost until it has acknowledged its own loss.
   std::set<wire::PeerId> bygone_leavers;
-  /// Those for which it has been given `peer_left` amid their leaves. That promises that their
-  /// messages stay, so it must never hear that they were lost.
-  std::map<wire::PeerId, Incarnation> known_leavers;
+  std::map<wire::PeerId, KnownLeaver> known_leavers;
   /// The peers that have sent it a message, as far as those are no ranks.
   std::set<wire::PeerId> heard_from;
   /// The names of the peers that are no ranks, and of which it or its library keeps anything.

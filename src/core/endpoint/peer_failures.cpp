@@ -156,7 +156,8 @@ void PeerFailures::update(Machine& machine, wire::Slot slot, Member now) {
   if (now.state == MemberState::dead &&
       !wire::is_start_under(machine.agent_id, member.incarnation)) {
     endpoints_.for_each([&](Endpoint& endpoint) {
-      if (endpoint.knows_as_leaver(peer, member)) endpoint.known_leavers[peer] = now.incarnation;
+      if (endpoint.knows_as_leaver(peer, member))
+        endpoint.known_leavers[peer].incarnation = now.incarnation;
     });
   }
   const bool follows_death = succeeded || member.follows_death;
@@ -190,7 +191,7 @@ void PeerFailures::update_quarantines(wire::PeerId peer, const Member& now, bool
       if (!away) {
         quarantines_.report_return(endpoint, peer, *quarantine);
       } else if (endpoint.known_leavers.contains(peer)) {
-        // The leaver's own end is no loss to this endpoint, but its successor's is.
+        // The leaver's own end may be no loss to this endpoint, but its successor's is.
         quarantines_.quarantine(endpoint, {&peer, 1}, cause);
       } else if (peer != endpoint.id) {
         quarantine->cause = cause;

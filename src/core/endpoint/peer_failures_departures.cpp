@@ -68,6 +68,8 @@ void PeerFailures::note_departure(wire::PeerId leaver, bool refilled) {
   Machine& machine = directory_[leaver.machine];
   const std::optional<std::uint16_t> generation = generation_of(machine, *directory_.find(leaver));
   if (directory_.is_rank(leaver)) {
+    // After a rejoin the bits are about a new first start, which follows the leaver.
+    if (!generation && machine.agent_id.rejoined()) return;
     machine.departures.note(leaver.slot, refilled || generation != 0);
   } else if (generation && !refilled) {
     machine.departures.note_tenure({leaver.slot, leaver.slot}, wire::first_of_tenure(*generation));

@@ -53,7 +53,8 @@ void Quarantines::quarantine(Endpoint& endpoint, std::span<const wire::PeerId> p
     if (endpoint.known_leavers.empty() || peer == endpoint.id) return false;
     // Once it has finished its leave, only its successor can be lost.
     const Member& member = *directory_.find(peer);
-    return member.state != MemberState::left && endpoint.knows_as_leaver(peer, member);
+    return member.state != MemberState::left && endpoint.knows_as_leaver(peer, member) &&
+           !endpoint.known_leavers.at(peer).is_drained;
   };
   const auto spared = [&](wire::PeerId peer) {
     return (peer == endpoint.id && !out_of_touch) || has_left(peer);
@@ -61,7 +62,7 @@ void Quarantines::quarantine(Endpoint& endpoint, std::span<const wire::PeerId> p
   for (const wire::PeerId peer : peers) accesses_.end_accesses(peer, endpoint, cause);
   for (const wire::PeerId peer : peers) endpoints_.direct().note_loss(endpoint, peer, cause);
   for (const wire::PeerId peer : peers) {
-    if (has_left(peer)) end_leave(endpoint, peer);
+    if (has_left(peer)) end_leave(endpoint, peer, cause);
     if (spared(peer)) continue;
     endpoint.known_leavers.erase(peer);
     const auto [entry, first] = endpoint.quarantined.try_emplace(peer);
@@ -97,9 +98,17 @@ void Quarantines::quarantine(Endpoint& endpoint, std::span<const wire::PeerId> p
   }
 }
 
+void Quarantines::note_drained(Endpoint& endpoint, wire::PeerId peer) {
+  const Member& member = *directory_.find(peer);
+  if (!endpoint.knows_as_leaver(peer, member)) return;
+  endpoint.known_leavers.at(peer).is_drained = true;
+  if (member.lost != Cause::none) quarantine(endpoint, {&peer, 1}, member.lost);
+}
+
 /// The loss ends the sends that the leave has waited for. Nothing more can come of that
-/// incarnation, so it never returns, and only a successor ends the quarantine.
-void Quarantines::end_leave(Endpoint& endpoint, wire::PeerId leaver) {
+/// incarnation, so it doesn't return from a loss that has not been told.
+void Quarantines::end_leave(Endpoint& endpoint, wire::PeerId leaver, Cause cause) {
+  endpoint.known_leavers.at(leaver).untold_loss = cause;
   directory_[leaver.machine].named_for_good = true;
   await_successor(endpoint, leaver, false);
   standings_.tell(endpoint, leaver);
@@ -144,7 +153,8 @@ void Quarantines::quarantine_from_all(Endpoint& endpoint, Cause cause) {
 }
 
 /// A leave is the cause even if a cut had hidden it, as that says that the leaver's messages
-/// remain.
+/// remain. But an unfinished one is not if some may have been lost without a trace, since the
+/// successor's messages would then pass for the next.
 void Quarantines::report_return(Endpoint& endpoint, wire::PeerId peer, Quarantine& quarantine,
                                 bool follows_leave) {
   if (quarantine.returned_serial != 0 || endpoint.knows_as_leaver(peer, *directory_.find(peer)))
@@ -161,8 +171,12 @@ void Quarantines::report_return(Endpoint& endpoint, wire::PeerId peer, Quarantin
       std::min(quarantine.returned_at, {directory_[peer.machine].link.received});
   if (endpoints_.direct().defers_return(endpoint, peer)) return;
   quarantine.returned_serial = ++endpoint.last_serial;
-  if (endpoint.known_leavers.erase(peer) > 0)
+  Cause cause = follows_leave ? Cause::peer_left : quarantine.cause;
+  if (const auto known = endpoint.known_leavers.extract(peer)) {
     quarantine.follows_failure = endpoint.may_neglect_return = true;
+    const KnownLeaver& leaver = known.mapped();
+    if (leaver.was_held_back && leaver.untold_loss != Cause::none) cause = leaver.untold_loss;
+  }
   // Its loss has broken its groups, and its farewell may have been lost too.
   standings_.break_collectives(endpoint, peer, quarantine);
   const bool is_rank = directory_.is_rank(peer);
@@ -174,7 +188,7 @@ void Quarantines::report_return(Endpoint& endpoint, wire::PeerId peer, Quarantin
   // A new agent may not have been told of the members yet.
   quarantine.returned_as_stranger = is_stranger && same && quarantine.cause != Cause::agent_lost;
   announce(endpoint, {.change = same ? PeerChange::resumed : PeerChange::restarted,
-                      .cause = follows_leave ? Cause::peer_left : quarantine.cause,
+                      .cause = cause,
                       .peer = peer,
                       .serial = quarantine.returned_serial,
                       .never_heard = is_stranger,

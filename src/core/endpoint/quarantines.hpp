@@ -13,8 +13,8 @@
 // standing to "quarantined, back", and the leaver's messages stay receivable as orphans. A
 // successor that has been announced is lost with its machine, even if it has not joined yet.
 //
-// An endpoint that has had `peer_left` of a peer amid its leave never hears of that peer's loss. To
-// any other, that is a loss like all others.
+// An endpoint that has had `peer_left` of a peer amid its leave hears of that peer's loss only once
+// it has taken the peer's messages. To any other, that is a loss like all others.
 #pragma once
 
 #include "core/endpoint/standings.hpp"
@@ -38,6 +38,8 @@ class Quarantines {
   void acquaint(Endpoint& endpoint);
 
   void quarantine(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
+  /// The endpoint has nothing left to receive of a peer that is amid its leave, or was lost in it.
+  void note_drained(Endpoint& endpoint, wire::PeerId peer);
   /// The leaver's slot is about to pass to a successor, whose return is reported next.
   void await_successor(Endpoint& endpoint, wire::PeerId leaver, bool has_failed);
   /// The endpoint was out of touch, so it has lost every peer, and itself as one. `reconcile` then
@@ -58,7 +60,7 @@ class Quarantines {
   void tick();
 
  private:
-  void end_leave(Endpoint& endpoint, wire::PeerId leaver);
+  void end_leave(Endpoint& endpoint, wire::PeerId leaver, Cause cause);
   void fence(Endpoint& endpoint, std::span<const wire::PeerId> peers, std::uint64_t acknowledged,
              wire::Discarded which);
   void note_bygone_leavers(Endpoint& survivor);

@@ -95,8 +95,13 @@ void RankLifecycle::inherit(const wire::LedgerLine& line) {
     endpoints_.vacate(seat);
     // The launcher may have announced a restart to the agent that died.
     seat.restart_expected = seat.left_under_predecessor = line.state == MemberState::left;
-    if (seat.left_under_predecessor && directory_.is_large_job() && !directory_.is_rank(line.peer))
-      directory_.self().departures.note_tenure({slot, slot}, line.generation);
+    if (seat.left_under_predecessor && directory_.is_large_job()) {
+      if (!directory_.is_rank(line.peer)) {
+        directory_.self().departures.note_tenure({slot, slot}, line.generation);
+      } else if (!seat.death_notice) {
+        detector_.inherit_departure(slot);
+      }
+    }
   } else {
     seat.awaited = true;
     seat.endpoint->owner.process = line.process;
@@ -320,7 +325,10 @@ void RankLifecycle::note_landing(Endpoint& endpoint) {
     const bool has_left = leaver_of(seat) == &endpoint;
     if (seat.endpoint.get() == &endpoint || has_left)
       links_.reply(directory_[machine], as_told(seat, seat.member));
-    if (has_left && directory_[machine].link.wanted())
+    // A leave that has failed waits for no answer past its deadline.
+    const bool is_over =
+        endpoint.untold_peer && endpoint.leave_deadline.has_passed(environment_.now);
+    if (has_left && !is_over && directory_[machine].link.wanted())
       endpoint.leave_notice.await(directory_[machine]);
     return true;
   });

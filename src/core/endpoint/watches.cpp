@@ -32,7 +32,8 @@ bool Watches::watch(Endpoint& endpoint, wire::PeerId peer) {
 void Watches::tell_of_leave(Endpoint& endpoint, wire::PeerId peer) {
   const Member* member = directory_.find(peer);
   if (member == nullptr || !member->is_done_sending || endpoint.quarantine(peer) != nullptr) return;
-  endpoint.known_leavers[peer] = member->incarnation;
+  endpoint.known_leavers[peer] = {.incarnation = member->incarnation,
+                                  .was_held_back = endpoint.holds.contains(peer.machine)};
   standings_.tell(endpoint, peer);
 }
 

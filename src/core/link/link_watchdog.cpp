@@ -165,7 +165,7 @@ bool LinkWatchdog::is_excused_by_knocks(const Machine& machine) const {
   return link.knocks.since_proof(environment_.now, links_.dials(machine)) < stall_limit &&
          !link.knocks.are_overruled(environment_.now) &&
          !(link.state == LinkState::opening && machine.gossip.roster_changed) &&
-         link.stall.length - link.stall.silent_at < timing::longest_lane_stall;
+         link.stall.unexplained() < timing::longest_lane_stall;
 }
 
 void LinkWatchdog::watch_damage(Machine& machine) {

@@ -104,33 +104,40 @@ bool Arrivals::stalls_for_loan(ContextQueues& queues, const PostedReceive& recei
   return true;
 }
 
-void Arrivals::end_loan(const PendingCopy& copy, bool succeeded, ByteView payload) {
+bool Arrivals::end_loan(const PendingCopy& copy, bool is_used, ByteView payload) {
   ContextQueues& queues = *copy.lender;
   const Envelope& lent = copy.envelope;
   const wire::RequestId request = copy.report.request;
-  if (succeeded || !copy.may_go_back || !is_receiving_ || parts_.contexts.closure(queues.context) ||
-      parts_.peers[lent.source].is_drained()) {
+  if (is_used || !copy.may_go_back || !is_receiving_ || parts_.contexts.closure(queues.context)) {
     queues.unexpected.close_gap(request);
-    return parts_.deliveries.end_copy(copy, succeeded);
+    if (copy.is_set_aside) queues.set_aside->close_gap(request);
+    if (copy.may_go_back) parts_.messages.end_loan(lent.source);
+    return false;
   }
   // An orphan names its own sender, and the peer's record may be its successor's by now.
   const wire::Arrival again{.context = queues.context,
                             .ticket = {.source = lent.source, .sequence = lent.sequence},
-                            .incarnation = lent.orphaned ? parts_.peers[lent.source].incarnation
-                                                         : copy.report.incarnation,
+                            .incarnation = parts_.peers[lent.source].incarnation,
                             .tag = lent.tag,
                             .immediate = lent.immediate,
                             .length = lent.length};
   Envelope envelope = parts_.messages.keep(again, payload);
+  parts_.messages.end_loan(lent.source);
   if (lent.orphaned) envelope.orphan(lent.sender_of_orphan());
-  queues.unexpected.fill_gap(request, envelope, latest_);
+  (copy.is_set_aside ? *queues.set_aside : queues.unexpected).fill_gap(request, envelope, latest_);
   parts_.contexts.list(queues, lent.source);
-  parts_.output.fail(request, Cause::bad_buffer, lent.source);
+  if (copy.is_set_aside) {
+    queues.unexpected.close_gap(request);
+    ++parts_.peers[lent.source].set_aside;
+    if (parts_.peers[lent.source].standing.is_neglected != 0) fail_receives_for(queues, envelope);
+    return true;
+  }
   // Any receive that waits may accept it.
   if (!queues.stall) begin_stall(queues).awaits_loan = true;
   queues.stall->receives.clear();
   for (const PoolIndex index : queues.posted.all())
     queues.stall->receives.push_back({queues.posted[index].request, queues.posted[index].order});
+  return true;
 }
 
 void Arrivals::set_aside(ContextQueues& queues, const Envelope& envelope) {
@@ -138,6 +145,13 @@ void Arrivals::set_aside(ContextQueues& queues, const Envelope& envelope) {
   queues.set_aside->push(envelope);
   ++parts_.peers[envelope.source].set_aside;
   parts_.contexts.list(queues, envelope.source);
+}
+
+void Arrivals::set_loan_aside(PendingCopy& copy) {
+  ContextQueues& queues = *copy.lender;
+  if (!queues.set_aside) queues.set_aside = reserve::make_unique<UnexpectedQueue>();
+  queues.set_aside->leave_gap(copy.report.request);
+  copy.is_set_aside = true;
 }
 
 void Arrivals::fail_receives_for(ContextQueues& queues, const Envelope& envelope) {

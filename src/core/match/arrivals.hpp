@@ -39,8 +39,9 @@ class Arrivals {
   /// Comes before every match. It stalls the context if the receive accepts a lent message of that
   /// source, since the one that it has found must not pass that.
   bool stalls_for_loan(ContextQueues& queues, const PostedReceive& receive, wire::PeerId source);
-  /// Ends the copy of a message that was lent. If that goes back, the context has to catch up.
-  void end_loan(const PendingCopy& copy, bool succeeded, ByteView payload);
+  /// Ends a loan, but not its receive. True if the message has gone back, and the context may then
+  /// have to catch up.
+  bool end_loan(const PendingCopy& copy, bool is_used, ByteView payload);
   /// For a message that no receive takes now.
   void keep(ContextQueues& queues, const Envelope& envelope) {
     queues.is_stalled() ? queues.stall->push(envelope, latest_)
@@ -48,6 +49,8 @@ class Arrivals {
     parts_.contexts.list(queues, envelope.source);
   }
   void set_aside(ContextQueues& queues, const Envelope& envelope);
+  /// The same for a lent message. Its first gap stays too, and keeps the context in being.
+  static void set_loan_aside(PendingCopy& copy);
   /// Fails the receives that accept a message of a peer whose return is neglected.
   void fail_receives_for(ContextQueues& queues, const Envelope& envelope);
 

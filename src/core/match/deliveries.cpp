@@ -74,9 +74,45 @@ void Deliveries::lend(wire::RequestId request, ContextQueues& lender) {
 bool Deliveries::accepts_loan(Context context, const Pattern& pattern, wire::PeerId source) const {
   const Tag lowest{pattern.tag.value & ~pattern.ignore};
   const Tag highest{pattern.tag.value | pattern.ignore};
-  return std::any_of(loans_.lower_bound({context, source, lowest, {0}}),
-                     loans_.upper_bound({context, source, highest, {UINT32_MAX}}),
-                     [&](const Loan& loan) { return pattern.accepts(source, loan.tag); });
+  return std::any_of(
+      loans_.lower_bound({context, source, lowest, {0}}),
+      loans_.upper_bound({context, source, highest, {UINT32_MAX}}), [&](const Loan& loan) {
+        return pattern.accepts(source, loan.tag) && !pending_.at(loan.request.value).is_set_aside;
+      });
+}
+
+reserve::Set<Context> Deliveries::lenders_of(LoanTest is_meant) const {
+  reserve::Set<Context> lenders;
+  for (const Loan& loan : loans_) {
+    if (is_meant(pending_.at(loan.request.value))) lenders.insert(loan.context);
+  }
+  return lenders;
+}
+
+void Deliveries::write_off(LoanTest is_meant) {
+  std::erase_if(loans_, [&](const Loan& loan) {
+    PendingCopy& copy = pending(loan.request);
+    if (!is_meant(copy)) return false;
+    copy.may_go_back = false;
+    messages_.end_loan(loan.source);
+    return true;
+  });
+}
+
+void Deliveries::recall_followers(const PendingCopy& leader) {
+  for (PendingCopy& copy : pending_ | std::views::values) {
+    if (copy.is_follower && copy.lender == leader.lender &&
+        copy.envelope.source == leader.envelope.source) {
+      copy.is_recalled = true;
+    }
+  }
+}
+
+void Deliveries::orphan_loans(wire::PeerId source) {
+  for (const Loan& loan : loans_) {
+    PendingCopy& copy = pending(loan.request);
+    if (loan.source == source) copy.envelope.orphan(copy.report.incarnation);
+  }
 }
 
 PendingCopy Deliveries::take_pending(wire::RequestId request) {

@@ -13,6 +13,8 @@
 // match is only tentative if the payload may have been collected already. See wire::CollectionMark.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "core/match/context_queues.hpp"
 #include "core/match/hash_tables.hpp"
 #include "core/match/kept_messages.hpp"
@@ -30,9 +32,12 @@ struct PendingCopy {
   ContextQueues* queues = nullptr;
   UnexpectedQueue* queue = nullptr;
   bool is_abandoned = false;
-  // For one whose message is lent, where its gap is, and whether news has spared the message.
+  // For one whose message is lent, where its gap is, and what news has done to the message.
   ContextQueues* lender = nullptr;
   bool may_go_back = true;
+  bool is_set_aside = false;  ///< If so, it has a second gap, among those that are set aside.
+  bool is_follower = false;   ///< See Stalls.
+  bool is_recalled = false;   ///< Whether it is a follower of a message that has gone back.
 };
 
 enum class Delivery : std::uint8_t {
@@ -72,23 +77,20 @@ class Deliveries {
                    bool is_claimed = false);
   /// For a delivery that has ended as `lent`.
   void lend(wire::RequestId request, ContextQueues& lender);
-  /// Whether the pattern accepts a lent message of that source that may yet come back.
+  /// Whether the pattern accepts a lent message of that source that may yet be receivable again.
   [[nodiscard]] bool accepts_loan(Context context, const Pattern& pattern,
                                   wire::PeerId source) const;
-  /// News has taken such messages from the receivable ones, so none that is lent may join those.
-  /// Returns the lenders that wait for a loan.
-  template <typename IsMeant>
-  reserve::Set<Context> write_off(IsMeant is_meant) {
-    reserve::Set<Context> waiting;
-    std::erase_if(loans_, [&](const Loan& loan) {
-      PendingCopy& copy = pending(loan.request);
-      if (!is_meant(copy.envelope)) return false;
-      copy.may_go_back = false;
-      if (copy.lender->awaits_loan()) waiting.insert(loan.context);
-      return true;
-    });
-    return waiting;
-  }
+  using LoanTest = absl::FunctionRef<bool(const PendingCopy&)>;
+  /// The contexts of such loans, among those whose messages may go back.
+  [[nodiscard]] reserve::Set<Context> lenders_of(LoanTest is_meant) const;
+  /// Such messages would have been dropped, had they not been lent, so they must not go back.
+  void write_off(LoanTest is_meant);
+  /// For a lent message that has gone back.
+  void recall_followers(const PendingCopy& leader);
+  /// Meanwhile, copies are made by `MatcherHost::queue_copy`.
+  void set_queues_copies(bool queues) { queues_copies_ = queues; }
+  /// As `KeptMessages::orphan`, for all lent messages of the peer.
+  void orphan_loans(wire::PeerId source);
 
   [[nodiscard]] bool is_pending(wire::RequestId request) const {
     return pending_.contains(request.value);
@@ -158,6 +160,7 @@ class Deliveries {
   std::array<std::uint32_t, wire::MatcherStatus::ticket_classes> notices_read_{};
   bool has_left_ = false;
   bool has_notices_ = true;
+  bool queues_copies_ = false;
 };
 
 // Every small message takes these three, so they are inline.
@@ -173,7 +176,10 @@ inline Delivery Deliveries::copy(const PostedReceive& receive, Context context,
   }
   if (outcome == Copy::done) conclude(report, envelope);
   if (outcome == Copy::done || !is_revocable(context, envelope)) return Delivery::taken;
-  if (envelope.length <= wire::inline_limit && !is_claimed) return Delivery::lent;
+  if (envelope.length <= wire::inline_limit && !is_claimed) {
+    messages_.begin_loan(envelope, sender);
+    return Delivery::lent;
+  }
   output_.host.note_tentative(report.request);
   return Delivery::tentative;
 }
@@ -197,7 +203,12 @@ inline Deliveries::Copy Deliveries::begin_copy(wire::CompletionReport& report, s
   const std::size_t length = std::min(payload.size(), room);
   report.protocol = Protocol::eager;
   if (length < payload.size()) report.cause = Cause::truncated;
-  const Copy outcome = length > 0 ? output_.host.copy_out(report, payload, length) : Copy::done;
+  Copy outcome = Copy::done;
+  if (queues_copies_) [[unlikely]] {
+    outcome = output_.host.queue_copy(report, payload, length);
+  } else if (length > 0) {
+    outcome = output_.host.copy_out(report, payload, length);
+  }
   if (outcome == Copy::pending) [[unlikely]] {
     pending_[report.request.value] = {report, envelope, room};
   }

@@ -49,7 +49,9 @@ void KeptMessages::orphan(Envelope& envelope) {
   if (envelope.orphaned) return;
   count_out(envelope);
   envelope.collecting = false;
-  envelope.orphan(peers_[envelope.source].incarnation);
+  Peer& peer = peers_[envelope.source];
+  envelope.orphan(peer.incarnation);
+  if (envelope.at_sender) ++peer.withdrawn;
 }
 
 void KeptMessages::release(const Envelope& envelope) {
@@ -62,6 +64,7 @@ void KeptMessages::release(const Envelope& envelope) {
   credits_.give_back(envelope.is_past_cap ? 0 : 1, envelope.at_sender ? 0 : envelope.length);
   Peer& peer = peers_[envelope.source];
   --peer.messages;
+  if (envelope.at_sender && envelope.orphaned) --peer.withdrawn;
   --size_;
   report_if_drained(peer);
 }
@@ -73,8 +76,22 @@ void KeptMessages::drop(const Envelope& envelope, Cause cause, std::uint64_t val
         wire::ReleaseCommand{.cause = cause, .ticket = envelope.ticket(), .value = value});
 }
 
+void KeptMessages::begin_loan(const Envelope& envelope, Incarnation sender) {
+  Peer& peer = peers_[envelope.source];
+  if (!envelope.orphaned) peer.incarnation = sender;
+  ++peer.messages;
+}
+
+void KeptMessages::end_loan(wire::PeerId source) {
+  Peer& peer = peers_[source];
+  ORRERY_INVARIANT(peer.messages > 0);
+  --peer.messages;
+  report_if_drained(peer);
+}
+
 void KeptMessages::report_if_drained(const Peer& peer) {
-  if (peer.is_drained()) output_.submit(wire::DrainedCommand{.peer = peer.standing.peer});
+  if (peer.is_drained() || peer.is_drained_amid_leave())
+    output_.submit(wire::DrainedCommand{.peer = peer.standing.peer});
 }
 
 void KeptMessages::publish_bytes() {

@@ -63,7 +63,10 @@ class KeptMessages {
   void release(const Envelope& envelope);
   /// Releases a message that will never be received, and tells a sender that still waits.
   void drop(const Envelope& envelope, Cause cause, std::uint64_t value = 0);
-  /// Tells the agent if the peer's name is no longer needed here.
+  /// Between these two a message counts as one of its sender's, as it may yet be kept again.
+  void begin_loan(const Envelope& envelope, Incarnation sender);
+  void end_loan(wire::PeerId source);
+  /// Tells the agent if nothing is left of a leaver, and that is of use to it.
   void report_if_drained(const Peer& peer);
 
   [[nodiscard]] std::size_t size() const { return size_; }

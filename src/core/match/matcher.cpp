@@ -150,6 +150,7 @@ void Matcher::do_without_notices(bool gives_up) {
   });
   start_deferred();
   while (const auto copy = deliveries_.take_any_undecided(!gives_up)) stalls_.match_again(*copy);
+  release_cancels(UINT64_MAX);
   // The end of a stall may have handed further cancels on.
   searcher_.do_without_notices();
   if (gives_up) receives_.fail_all(Cause::system);
@@ -276,6 +277,9 @@ bool Matcher::start(const wire::ReceiveCommand& command, std::optional<Cause> mi
     return false;
   } else if (const bool may_have_left = watch_sources(command); command.waits != 0) {
     begin_to_wait(queues, receive);
+    // Only a collective's probe gets this far if it waits for a leaver in vain.
+    if (command.mode == wire::ReceiveMode::peek && peers_.done_sending().contains(command.source))
+      news_.fail_hopeless_receives(queues);
   } else if (miss == Cause::no_message && searcher_.is_searching()) {
     // There is room, but the machines have yet to send what they hold back.
     receives_.note_poll(receive.pattern);
@@ -315,9 +319,32 @@ void Matcher::start(const wire::CancelCommand& command) {
   const WaitingReceives::Position position = receives_.find(command.request);
   if (position.queues != nullptr) {
     receives_.note_poll(position.receive().pattern);
-    return command.abandon != 0 ? searcher_.drop(position) : searcher_.cancel(position);
+    if (command.abandon != 0) return searcher_.drop(position);
+    if (!holds_cancel(position)) searcher_.cancel(position);
+    return;
   }
   command.abandon != 0 ? deliveries_.abandon(command.request) : output_.submit(command);
+}
+
+/// The agent's answer puts off the news of the leaver's loss, so the application has to get it.
+bool Matcher::holds_cancel(WaitingReceives::Position position) {
+  const PostedReceive& receive = position.receive();
+  if (peers_.done_sending().empty() || receive.pattern.any_source() ||
+      !peers_[receive.pattern.source].has_asked_about_leave) {
+    return false;
+  }
+  if (std::ranges::find(held_cancels_, receive.order, &HeldCancel::order) == held_cancels_.end())
+    held_cancels_.push_back({receive.request, receive.order, ask_for_echo()});
+  return true;
+}
+
+void Matcher::release_cancels(std::uint64_t echo) {
+  std::erase_if(held_cancels_, [&](const HeldCancel& cancel) {
+    if (cancel.echo > echo) return false;
+    const WaitingReceives::Position position = receives_.find(cancel.request, cancel.order);
+    if (position.queues != nullptr) searcher_.cancel(position);
+    return true;
+  });
 }
 
 void Matcher::start(const wire::EnrollCommand& command) {
@@ -376,8 +403,10 @@ void Matcher::apply_rare(ByteView record) {
     case ReportKind::news: return apply(read<NewsNotice>(record));
     case ReportKind::standing: {
       const auto notice = read<StandingNotice>(record);
-      if (notice.quarantine != Cause::none) stalls_.write_off_loans(notice.peer);
-      return news_.apply(notice);
+      if (notice.quarantine != Cause::none) stalls_.match_followers_of(notice.peer);
+      news_.apply(notice);
+      if (notice.quarantine != Cause::none) stalls_.stop_awaiting_loans_of(notice.peer);
+      return;
     }
     case ReportKind::discard: return news_.apply(read<DiscardNotice>(record));
     case ReportKind::orphan: return news_.apply(read<OrphanNotice>(record));
@@ -421,7 +450,7 @@ void Matcher::apply(const wire::SearchNotice& notice) {
 
 void Matcher::apply(const wire::EchoNotice& notice) {
   if (notice.at_tick != 0) return searcher_.tick();
-  ++echoes_heard_;
+  release_cancels(++echoes_heard_);
   // The agent has counted the messages that were on their way here, which receives may have taken.
   const bool at_cap = notice.at_cap != 0 && notice.envelopes_freed == credits_.envelopes_freed();
   start_deferred(at_cap ? Cause::envelope_limit : Cause::no_message);
@@ -434,7 +463,7 @@ void Matcher::close_contexts(const wire::ClosedContexts::Run& run) {
 }
 
 void Matcher::close() {
-  stalls_.write_off_loans(wire::any_peer);
+  stalls_.write_off_loans();
   searcher_.close();
   arrivals_.stop_receiving();
   for (ContextQueues& queues : contexts_.all()) news_.empty_out(queues, Cause::closed, 0);

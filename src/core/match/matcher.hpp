@@ -102,6 +102,13 @@ class Matcher {
     std::uint64_t echo = 0;  ///< It starts once so many have been heard.
   };
 
+  /// The cancel of a receive whose source the agent is being asked about.
+  struct HeldCancel {
+    wire::RequestId request;
+    std::uint64_t order = 0;
+    std::uint64_t echo = 0;
+  };
+
   template <typename Command>
   void defer(const Command& command);
   template <typename Command>
@@ -114,6 +121,8 @@ class Matcher {
   void start(const wire::ReceiveClaimedCommand& command) { claims_.receive(command); }
   void start(const wire::CancelCommand& command);
   void start(const wire::EnrollCommand& command);
+  bool holds_cancel(WaitingReceives::Position position);
+  void release_cancels(std::uint64_t echo);
   void begin_to_wait(ContextQueues& queues, const PostedReceive& receive);
   bool is_refused(Context context, const PostedReceive& receive);
   std::optional<Obstacle> obstacle_to_waiting(ContextQueues& queues, const PostedReceive& receive);
@@ -136,6 +145,7 @@ class Matcher {
   reserve::Deque<Deferred> deferred_;
   /// The requests among those, each with the cancel that is to follow its start.
   reserve::HashMap<std::uint32_t, std::optional<wire::CancelCommand>> deferred_requests_;
+  reserve::Vector<HeldCancel> held_cancels_;  ///< At most one for each receive.
 
   Credits credits_;
   PeerTable peers_;

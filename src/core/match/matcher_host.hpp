@@ -19,6 +19,12 @@ class MatcherHost {
   /// hold back the news of `report.peer` until then.
   virtual Copy copy_out(const wire::CompletionReport& report, ByteView payload,
                         std::size_t length) = 0;
+  /// The same for a copy that should be left pending, and end after those that are so already. Its
+  /// length may be 0.
+  virtual Copy queue_copy(const wire::CompletionReport& report, ByteView payload,
+                          std::size_t length) {
+    return length > 0 ? copy_out(report, payload, length) : Copy::done;
+  }
   /// The copy that has just been left pending needs no news held back. Its message stays here until
   /// `Matcher::copied`, and its receive fails then if the sender has been lost meanwhile.
   virtual void note_tentative(wire::RequestId request) = 0;

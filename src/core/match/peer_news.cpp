@@ -4,6 +4,27 @@ namespace orrery::core {
 
 using Claim = Claims::Claim;
 
+namespace {
+
+/// Whether the receive names a peer that is done sending, of which the agent has yet to be asked.
+bool waits_in_vain(const MatcherParts& parts, ContextQueues& queues, const PostedReceive& receive) {
+  if (parts.peers.done_sending().empty() || receive.pattern.any_source()) return false;
+  const Peer& source = parts.peers[receive.pattern.source];
+  const wire::StandingNotice& standing = source.standing;
+  return standing.is_done_sending != 0 && standing.obstacle == Cause::none &&
+         standing.is_withheld == 0 && !source.has_asked_about_leave &&
+         !parts.searcher.may_bring_message(standing.machine, receive) &&
+         !queues.spares(receive.pattern);
+}
+
+/// A collective may succeed in spite of its probe's error. So that probe asks nothing about a
+/// leaver, and fails with `no_message` instead.
+bool is_collectives_probe(const ContextQueues& queues, const PostedReceive& receive) {
+  return queues.context.value >= wire::private_contexts && receive.mode == wire::ReceiveMode::peek;
+}
+
+}  // namespace
+
 /// Visits at least the contexts that hold a message of the peer.
 template <typename Visit>
 void PeerNews::for_contexts_of(wire::PeerId peer, Visit visit) {
@@ -33,13 +54,17 @@ void PeerNews::apply(wire::StandingNotice notice) {
   if (seals(notice)) parts_.output.host.seal(peer);
   if (notice.is_withheld == 0 && notice.loss == Cause::none) settle();
 
-  if (is_quarantined || notice.is_forgotten != 0) write_off_loans(peer);
+  if (notice.is_forgotten != 0)
+    parts_.deliveries.write_off(
+        [&](const PendingCopy& copy) { return copy.envelope.source == peer; });
   const Peer before = parts_.peers[peer];
   if (notice.is_withheld != 0) {
     notice.obstacle = Cause::none;
     notice.is_neglected = 0;
     if (notice.loss != Cause::none) notice.loss = before.standing.loss;
   }
+  parts_.peers[peer].may_send_more =
+      !is_quarantined && parts_.searcher.is_searching(notice.machine);
   parts_.peers.set(notice);
   if (notice.obstacle != Cause::none || notice.loss != Cause::none || notice.is_done_sending != 0)
     to_fail_.push_back(peer);
@@ -84,7 +109,9 @@ void PeerNews::apply(const wire::DiscardNotice& notice) {
            sequence <= notice.last &&
            (envelope.at_sender || notice.which != wire::Discarded::waiting);
   };
-  if (everywhere) parts_.deliveries.write_off(is_meant);
+  parts_.deliveries.write_off([&](const PendingCopy& copy) {
+    return (everywhere || copy.is_set_aside) && is_meant(copy.envelope);
+  });
   for_contexts_of(notice.peer, [&](ContextQueues& queues) {
     queues.for_all_messages([&](UnexpectedQueue& queue) {
       if (!everywhere && &queue != queues.set_aside.get()) return;
@@ -100,8 +127,8 @@ void PeerNews::apply(const wire::DiscardNotice& notice) {
 
 void PeerNews::apply(const wire::OrphanNotice& notice) {
   parts_.output.host.seal(notice.peer);
-  write_off_loans(notice.peer);
   set_messages_aside();
+  parts_.deliveries.orphan_loans(notice.peer);
   const auto orphan = [&](Envelope& envelope) { parts_.messages.orphan(envelope); };
   for_contexts_of(notice.peer, [&](ContextQueues& queues) {
     queues.for_all_messages(
@@ -128,10 +155,6 @@ reserve::Vector<Context> PeerNews::interrupted_by(const wire::InterruptionNotice
   return broken;
 }
 
-void PeerNews::write_off_loans(wire::PeerId peer) {
-  parts_.deliveries.write_off([&](const Envelope& envelope) { return envelope.source == peer; });
-}
-
 void PeerNews::settle() {
   set_messages_aside();
   if (to_fail_.empty()) return;
@@ -143,15 +166,36 @@ void PeerNews::set_messages_aside() {
   if (to_set_aside_.empty()) return;
   const reserve::Vector<wire::PeerId> peers = std::exchange(to_set_aside_, {});
   messages_to_set_aside_ = 0;
-  const auto is_quarantined = [&](const Envelope& envelope) {
-    return !envelope.orphaned && parts_.peers.is_quarantined(envelope.source);
-  };
+  const auto is_meant = [&](const auto& message) { return must_go_aside(message); };
+  for (const Context context : parts_.deliveries.lenders_of(is_meant))
+    set_aside_with_loans(parts_.contexts[context]);
   for (const Context context : parts_.contexts.concerning(peers)) {
     ContextQueues& queues = parts_.contexts[context];
     queues.for_receivable([&](UnexpectedQueue& queue) {
-      for (const Envelope& envelope : queue.take_from(peers, is_quarantined))
+      for (const Envelope& envelope : queue.take_from(peers, is_meant))
         arrivals_.set_aside(queues, envelope);
     });
+  }
+}
+
+bool PeerNews::must_go_aside(const Envelope& envelope) const {
+  return !envelope.orphaned && parts_.peers.is_quarantined(envelope.source);
+}
+
+bool PeerNews::must_go_aside(const PendingCopy& copy) const {
+  return copy.may_go_back && !copy.is_set_aside && must_go_aside(copy.envelope);
+}
+
+/// Only a walk of the whole queue shows where the lent messages are among the others.
+void PeerNews::set_aside_with_loans(ContextQueues& queues) {
+  for (const auto& place : queues.unexpected.places()) {
+    if (const auto* index = std::get_if<PoolIndex>(&place)) {
+      if (must_go_aside(queues.unexpected[*index]))
+        arrivals_.set_aside(queues, queues.unexpected.take(*index));
+    } else if (PendingCopy& copy = parts_.deliveries.pending(std::get<wire::RequestId>(place));
+               must_go_aside(copy)) {
+      Arrivals::set_loan_aside(copy);
+    }
   }
 }
 
@@ -193,6 +237,8 @@ std::optional<Obstacle> PeerNews::neglected_sender(ContextQueues& queues,
 void PeerNews::fail_hopeless_receives(ContextQueues& queues) {
   fail_receives(queues, [&](const PostedReceive& receive) {
     if (receive.pattern.any_source()) return loss_of_member(queues.context, receive.order);
+    if (is_collectives_probe(queues, receive) && waits_in_vain(parts_, queues, receive))
+      return std::optional{Obstacle{Cause::no_message, receive.pattern.source}};
     ask_about_leave(queues, receive);
     return obstacle_of_source(receive);
   });
@@ -209,17 +255,10 @@ std::optional<Obstacle> PeerNews::obstacle_of_source(const PostedReceive& receiv
 }
 
 bool PeerNews::ask_about_leave(ContextQueues& queues, const PostedReceive& receive) {
-  if (parts_.peers.done_sending().empty() || receive.pattern.any_source()) return false;
-  Peer& source = parts_.peers[receive.pattern.source];
-  const wire::StandingNotice& standing = source.standing;
-  if (standing.is_done_sending == 0 || standing.obstacle != Cause::none ||
-      standing.is_withheld != 0 || source.has_asked_about_leave ||
-      parts_.searcher.may_bring_message(standing.machine, receive) ||
-      queues.spares(receive.pattern)) {
+  if (!waits_in_vain(parts_, queues, receive) || is_collectives_probe(queues, receive))
     return false;
-  }
-  source.has_asked_about_leave = true;
-  parts_.output.submit(wire::WatchCommand{.is_in_vain = 1, .peer = standing.peer});
+  parts_.peers[receive.pattern.source].has_asked_about_leave = true;
+  parts_.output.submit(wire::WatchCommand{.is_in_vain = 1, .peer = receive.pattern.source});
   return true;
 }
 
@@ -262,11 +301,15 @@ void PeerNews::bring_back(wire::PeerId peer, bool only_orphans) {
   const auto is_meant = [&](const Envelope& envelope) {
     return envelope.source == peer && (envelope.orphaned || !only_orphans);
   };
+  // The host keeps a loss from the application until such a copy has ended, so there is none as a
+  // rule. Its message could not go back, as later ones are about to pass it.
+  parts_.deliveries.write_off(
+      [&](const PendingCopy& copy) { return copy.is_set_aside && is_meant(copy.envelope); });
   for_contexts_of(peer, [&](ContextQueues& queues) {
     if (!queues.set_aside) return;
     for (const Envelope& envelope : queues.set_aside->take_from({&peer, 1}, is_meant))
       arrivals_.present(queues, envelope);
-    if (queues.set_aside->empty()) queues.set_aside.reset();
+    if (queues.set_aside->empty() && !queues.set_aside->has_gaps()) queues.set_aside.reset();
   });
   parts_.claims.for_each_from(peer, [&](Claim& claim) {
     if (is_meant(claim.envelope)) claim.state = Claim::State::held;

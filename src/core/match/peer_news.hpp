@@ -29,6 +29,8 @@ class PeerNews {
   /// The contexts that the notice closes.
   reserve::Vector<Context> interrupted_by(const wire::InterruptionNotice& notice);
   void settle();
+  /// The part of that which moves the messages of lost peers, and those that are lent too.
+  void set_messages_aside();
   /// How many messages that would move.
   [[nodiscard]] std::size_t messages_to_set_aside() const { return messages_to_set_aside_; }
 
@@ -59,8 +61,9 @@ class PeerNews {
   void fail_receives(ContextQueues& queues, ObstacleTo obstacle_to);
   /// At least those where a receive names one of the peers, or a wildcard has one as a member.
   reserve::Vector<Context> contexts_awaiting(reserve::Vector<wire::PeerId> peers);
-  void set_messages_aside();
-  void write_off_loans(wire::PeerId peer);
+  [[nodiscard]] bool must_go_aside(const Envelope& envelope) const;
+  [[nodiscard]] bool must_go_aside(const PendingCopy& copy) const;
+  void set_aside_with_loans(ContextQueues& queues);
   bool may_be_held_back(wire::PeerId peer, Context context, const PostedReceive& receive);
   void drop(const ContextQueues& queues, const UnexpectedQueue& queue, const Envelope& envelope,
             Cause cause, std::uint64_t value = 0);

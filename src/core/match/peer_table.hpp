@@ -15,17 +15,24 @@ struct Peer {
   [[nodiscard]] bool is_drained() const {
     return standing.has_left != 0 && standing.is_rank == 0 && messages == 0;
   }
+  /// Whether its leave is unfinished and has given `peer_left`, and its loss would drop nothing.
+  [[nodiscard]] bool is_drained_amid_leave() const {
+    return standing.obstacle == Cause::peer_left && standing.has_left == 0 && !may_send_more &&
+           messages == withdrawn;
+  }
 
   wire::StandingNotice standing;  ///< As the agent has last told it.
   Incarnation incarnation;        ///< Of its messages that are kept, other than orphans.
-  std::uint32_t messages = 0;     ///< Those that are kept.
-  std::uint32_t set_aside = 0;    ///< Of those, but without the claimed ones.
+  std::uint32_t messages = 0;     ///< Those that are kept, or lent and may come back.
+  std::uint32_t set_aside = 0;    ///< Of those, but without the claimed or lent ones.
+  std::uint32_t withdrawn = 0;    ///< Of all that are kept, the orphans that have no payload.
   PoolIndex claims = no_index;    ///< The oldest of those that have had one of its messages.
   /// Why news has last taken its messages from the receivable ones. A copy may outlast the record
   /// of its sender, so a new one has a cause too.
   Cause last_removal = Cause::peer_unreachable;
   bool is_watched = false;             ///< Whether a WatchCommand for it is still in force.
   bool has_asked_about_leave = false;  ///< Since that standing came.
+  bool may_send_more = false;          ///< Whether messages were held back when that standing came.
 };
 
 class PeerTable {

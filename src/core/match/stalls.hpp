@@ -7,7 +7,12 @@
 // receive accepts a message that is here.
 //
 // A short message is only lent to its receive, and its context goes on matching. That stalls too
-// once a receive that accepts the lent message would take another one of the same sender.
+// once a receive that accepts the lent message would take another one of the same sender. News
+// of that sender does to a lent message what it does to a kept one, in case it has to go back.
+//
+// Short messages that have only waited for a loan still get their receives before their sender's
+// loss. They are lent too, as followers, and are copied after the first. If that goes back, so do
+// they, and their receives fail with the loss.
 //
 //             a long copy is pending              Matcher::copied
 //   matching ------------------------> stalled ------------------> catching up --> matching
@@ -29,11 +34,19 @@ class Stalls {
   void match_again(const PendingCopy& copy);
   /// For the receives that had to wait for news which was withheld.
   void retry();
-  /// Comes before the source's messages cease to be receivable, or with `any_peer` all messages.
-  /// Those that have only waited for a loan still get their receives.
-  void write_off_loans(wire::PeerId source);
+  /// Comes before all messages cease to be receivable. Those that have only waited for a loan still
+  /// get their receives.
+  void write_off_loans();
+  /// Comes before the source's loss.
+  void match_followers_of(wire::PeerId source);
+  /// Follows that loss, which sets aside its lent messages and those that still wait behind them.
+  void stop_awaiting_loans_of(wire::PeerId source);
 
  private:
+  void end_loan(const PendingCopy& copy, bool succeeded, ByteView payload);
+  void fail_follower(const PendingCopy& copy);
+  bool is_news_withheld(const PendingCopy& copy);
+  bool try_to_match(WaitingReceives::Position position, UnexpectedQueue& queue, PoolIndex message);
   void stop_awaiting_loan(ContextQueues& queues);
   void end(const PendingCopy& copy, bool succeeded);
   /// The receive takes no other message, as that might not cover what the copy has left behind.
@@ -45,6 +58,7 @@ class Stalls {
   Arrivals& arrivals_;
   PeerNews& news_;
   reserve::Vector<PendingCopy> withheld_;
+  std::optional<wire::PeerId> departing_;  ///< During `match_followers_of`.
 };
 
 }  // namespace orrery::core

@@ -147,6 +147,23 @@ PoolIndex UnexpectedQueue::fill_gap(wire::RequestId receive, const Envelope& env
   return index;
 }
 
+reserve::Vector<std::variant<PoolIndex, wire::RequestId>> UnexpectedQueue::places() const {
+  reserve::HashMap<PoolIndex, reserve::Vector<wire::RequestId>> gaps_after;
+  for (const Gap& gap : gaps_) gaps_after[gap.after].push_back(gap.receive);
+  reserve::Vector<std::variant<PoolIndex, wire::RequestId>> places;
+  places.reserve(size_ + gaps_.size());
+  const auto add_gaps_after = [&](PoolIndex index) {
+    if (const auto found = gaps_after.find(index); found != gaps_after.end())
+      places.insert(places.end(), found->second.begin(), found->second.end());
+  };
+  add_gaps_after(no_index);
+  arrivals_.for_each([&](PoolIndex index) {
+    places.emplace_back(index);
+    add_gaps_after(index);
+  });
+  return places;
+}
+
 reserve::List<UnexpectedQueue::Gap>::iterator UnexpectedQueue::gap_of(wire::RequestId receive) {
   const auto gap = std::ranges::find(gaps_, receive, &Gap::receive);
   ORRERY_INVARIANT(gap != gaps_.end());

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <tuple>
+#include <variant>
 
 #include "core/match/hash_tables.hpp"
 #include "core/match/keyed_lists.hpp"
@@ -66,6 +67,8 @@ class UnexpectedQueue {
   /// Its time grows with the number of later envelopes.
   PoolIndex fill_gap(wire::RequestId receive, const Envelope& envelope, Stamp arrived);
   [[nodiscard]] bool has_gaps() const { return !gaps_.empty(); }
+  /// The envelopes and the gaps, oldest first.
+  [[nodiscard]] reserve::Vector<std::variant<PoolIndex, wire::RequestId>> places() const;
 
   /// Removes the envelopes that are `wanted`, and returns them oldest first.
   template <typename Wanted>

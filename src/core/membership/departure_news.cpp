@@ -52,6 +52,14 @@ bool DepartureNews::announce(wire::Slot slot, std::uint16_t generation) {
   return self.departures.ended_tenures().run_count() <= directory_.announced_runs(self.id);
 }
 
+std::vector<wire::Notice> DepartureNews::inherited_notices_for(const Machine& listener) const {
+  // A machine of another job would take a pong with such a notice for a farewell, and drop it.
+  if (!directory_.in_job(listener.id)) return {};
+  wire::AgentId predecessor = directory_.self().agent_id;
+  --predecessor.replacements;
+  return notices_of(inherited_, predecessor, 0);
+}
+
 void DepartureNews::hear_of_tenures(Machine& subject, const wire::Notice& notice) {
   const SlotRange range{{static_cast<std::uint16_t>(notice.version)},
                         {static_cast<std::uint16_t>(notice.version >> 16)}};

@@ -16,6 +16,10 @@ class DepartureNews {
 
   /// One of this machine's endpoints has left. False if the notices can't tell of all that have.
   bool announce(wire::Slot slot, std::uint16_t generation);
+  /// That rank has left under an earlier agent of this machine, and no start of it has died.
+  void inherit(wire::Slot rank) { inherited_.note(rank, false); }
+  /// Those ranks, as news of this agent's predecessor, of whose id it knows only the place in line.
+  [[nodiscard]] std::vector<wire::Notice> inherited_notices_for(const Machine& listener) const;
   void hear_of_tenures(Machine& subject, const wire::Notice& notice);
   void hear(Machine& subject, const wire::Notice& notice);
   /// Passes on all that is known of the subject's departures.
@@ -39,6 +43,7 @@ class DepartureNews {
   std::size_t ticks_ = 0;
   std::size_t ticks_since_finish_ = 0;
   std::vector<wire::PeerId> refilled_;
+  Departures inherited_;
 };
 
 }  // namespace orrery::core

@@ -34,11 +34,15 @@ void backdate_opening(Link& link, Instant now, Instant since) {
 
 /// A successor may be met before the news of its predecessor's leavers has come, or has been passed
 /// on. So it tells of them itself, in the pong that introduces it.
-void add_leavers(std::vector<wire::Notice>& notices, const Machine& self) {
+void add_leavers(std::vector<wire::Notice>& notices, const Machine& self,
+                 const std::vector<wire::Notice>& ranks) {
   self.departures.ended_tenures().for_each([&](SlotRange range, std::uint16_t tenure) {
     if (notices.size() < wire::notices_per_heartbeat)
       notices.push_back(notice_of_tenure(range, tenure, self.agent_id));
   });
+  for (const wire::Notice& notice : ranks) {
+    if (notices.size() < wire::notices_per_heartbeat) notices.push_back(notice);
+  }
 }
 
 void settle_departures(DepartureNews& news, Machine& machine, const wire::AgentId& successor,
@@ -46,10 +50,14 @@ void settle_departures(DepartureNews& news, Machine& machine, const wire::AgentI
   const bool is_next = successor.shares_ledger_with(machine.agent_id) &&
                        successor.replacements == machine.agent_id.replacements + 1;
   while (auto notice = take<wire::Notice>(notices)) {
-    if (!is_next || notice->kind != wire::NoticeKind::ended_tenures || notice->subject != successor)
-      continue;
-    notice->subject = machine.agent_id;
-    news.hear_of_tenures(machine, *notice);
+    const wire::AgentId subject = std::exchange(notice->subject, machine.agent_id);
+    if (!is_next || !subject.shares_ledger_with(successor)) continue;
+    if (notice->kind == wire::NoticeKind::ended_tenures && subject == successor) {
+      news.hear_of_tenures(machine, *notice);
+    } else if (notice->kind == wire::NoticeKind::departures &&
+               subject.replacements == machine.agent_id.replacements) {
+      news.hear(machine, *notice);
+    }
   }
   news.tell_neighbours(machine);
 }
@@ -215,7 +223,7 @@ void Detector::answer(Machine& machine, const wire::Heartbeat& ping) {
   std::vector<wire::Notice> notices;
   if (machine.neighbour) notices = news_flood_.reminders();
   if (directory_.self().agent_id.replacements > 0 && machine.link.state != LinkState::open)
-    add_leavers(notices, directory_.self());
+    add_leavers(notices, directory_.self(), departure_news_.inherited_notices_for(machine));
   heartbeat_writer_.send(machine.agent_id.address, pong, notices);
 }
 

@@ -45,6 +45,7 @@ class Detector {
     const bool is_told = departure_news_.announce(slot, generation);
     if (!is_told && !heartbeat_writer_.tidings.roster_changed) announce_roster_change(false);
   }
+  void inherit_departure(wire::Slot rank) { departure_news_.inherit(rank); }
   /// The leavers that, by the datagrams since the last call, have turned out to have successors.
   std::vector<wire::PeerId> take_refilled_slots() { return departure_news_.take_refilled_slots(); }
   /// For every pong to say: the endpoints that have failed lately or are overdue, and the oldest

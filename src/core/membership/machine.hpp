@@ -56,6 +56,8 @@ struct Stall {
   static constexpr Duration quick_try_after = 300ms;
   /// A cut that swallows more than these also leaves pings unanswered, which puts the next one off.
   static constexpr int quick_tries = 2;
+  /// So long a lull between two silences is enough for a new connection, also on a long link.
+  static constexpr Duration long_lull = 2500ms;
 
   Duration length{};
   Duration missed{};                 ///< What those pauses add to it.
@@ -63,6 +65,7 @@ struct Stall {
   Duration next_redial = first_redial;
   Duration dialled_at{};  ///< What `length` was at the latest dial.
   Duration silent_at{};   ///< What it was at the latest silence.
+  Duration long_lulls{};  ///< The sum of those before that silence.
   int quick_tries_left = 0;
   bool had_silence = false;
 
@@ -85,8 +88,11 @@ struct Stall {
   void note_silence() {
     quick_tries_left = quick_tries;
     had_silence = true;
+    if (length - silent_at >= long_lull) long_lulls += length - silent_at;
     silent_at = length;
   }
+  /// The part of the stall that no silence explains.
+  [[nodiscard]] Duration unexplained() const { return long_lulls + length - silent_at; }
   /// For an unanswered dial, which a cut too brief to be noticed may have swallowed. These tries
   /// are few, so that a host that is only slow still gets its time. A sound dial takes three trips.
   bool calls_for_quick_try(Duration round_trip) {

@@ -121,7 +121,7 @@ void SingletonSearch::search_below(pid_t child, Owners& members) {
     if (reason && !host_.is_exempt(child)) {
       host_.found(*reason);
       // It gets no grace, in which it would compute and save wrong results.
-      ::kill(id, SIGKILL);
+      signal_descendant(host_.launcher, id, SIGKILL);
     }
     for (const pid_t next : children_of(id)) pending.emplace_back(next, ancestry.with(process));
   }

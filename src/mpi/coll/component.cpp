@@ -13,14 +13,15 @@
 // This needs the configuration that the headers above have brought in.
 #include <ompi/runtime/mpiruntime.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <string_view>
 
 namespace orrery::mpi {
 namespace {
 
-/// Above all of Open MPI's, so that they have filled in their collectives first.
-constexpr int last_priority = 1000;
+/// The highest that Open MPI allows, so that its own have filled in their collectives first.
+constexpr int last_priority = 100;
 
 int open_component() {
   shut_ports();
@@ -44,8 +45,25 @@ void refuse_other_jobs() {
   }
 }
 
+/// Open MPI's components look at their priorities for each communicator.
+void limit_priority(const char* component, int highest) {
+  int* priority = nullptr;
+  const int index = mca_base_var_find("ompi", "coll", component, "priority");
+  if (index >= 0 && mca_base_var_get_value(index, &priority, nullptr, nullptr) == OPAL_SUCCESS)
+    *priority = std::min(*priority, highest);
+}
+
+/// Whatever the user has set, none may come after this one. Beside it, `han` and `adapt` crash or
+/// hang, and a negative priority leaves them out.
+void limit_priorities() {
+  for (const char* component : {"basic", "inter", "libnbc", "self", "sm", "sync", "tuned"})
+    limit_priority(component, last_priority - 1);
+  for (const char* component : {"han", "adapt"}) limit_priority(component, -1);
+}
+
 int initialize(bool /*progress_threads*/, bool /*threads*/) {
   refuse_other_jobs();
+  limit_priorities();
   open_ports_to_job();
   return OMPI_SUCCESS;
 }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <optional>
 #include <span>
 
 namespace orrery::mpi::coll {
@@ -76,6 +77,33 @@ void broadcast_through_leader(Schedule& schedule, const Block& data, int root) {
   broadcast_by_tree(schedule, data, 0, schedule.reserve_channel(schedule.local_comm()));
 }
 
+/// No two blocks have the same mark, and several almost never cancel out.
+std::uint64_t mark_of_block(std::uint64_t from, std::uint64_t to) {
+  std::uint64_t mark = (from << 32 | to) + 1;
+  for (int round = 0; round < 3; ++round) mark = (mark ^ mark >> 31) * 0x9e3779b97f4a7c15;
+  return mark;
+}
+
+/// In an all-to-all with a request, nothing else would end the wait for a block that was wrongly
+/// left out. Among a few members an empty block is therefore a message. Among many that would link
+/// every two machines, so each gets a tally to settle, in which both ends of a block mark it.
+std::optional<std::uint64_t> guard_empty_blocks(Schedule& schedule, const Layout& out,
+                                                const Layout& in) {
+  constexpr int most_linked_members = 64;
+  if (schedule.is_blocking() || in.has_one_length()) return std::nullopt;
+  MPI_Comm comm = schedule.comm();
+  if (peer_count(comm) <= most_linked_members || !schedule.can_run()) {
+    schedule.keep_empty_blocks();
+    return std::nullopt;
+  }
+  std::uint64_t tally = 0;
+  for_each_peer(comm, [&](int peer) {
+    if (!out[peer].is_empty()) tally ^= mark_of_block(comm->c_my_rank, peer);
+    if (!in[peer].is_empty()) tally ^= mark_of_block(peer, comm->c_my_rank);
+  });
+  return tally;
+}
+
 /// In round r, the ranks whose numbers add up to r swap their blocks. So a member needs a copy of
 /// only one block. One that has copies of all waits for nobody, and so needs no further call.
 void alltoall_in_place(Schedule& schedule, const Layout& blocks) {
@@ -89,6 +117,8 @@ void alltoall_in_place(Schedule& schedule, const Layout& blocks) {
     total += blocks[peer].bytes();
   });
   const bool copies_all = total <= most_copied_at_once;
+  const auto tally = guard_empty_blocks(schedule, blocks, blocks);
+  if (tally && !copies_all) schedule.settle_tally(*tally);
   Block room = schedule.scratch(copies_all ? total : longest);
   const int size = peer_count(comm);
   for (int round = 0; round < size; ++round) {
@@ -105,6 +135,7 @@ void alltoall_in_place(Schedule& schedule, const Layout& blocks) {
       schedule.wait();
     }
   }
+  if (tally && copies_all) schedule.settle_tally(*tally);
 }
 
 /// Calls `visit` with the index and the rank of each source, or of each destination. Two ranks may
@@ -170,17 +201,14 @@ void allgather(Schedule& schedule, const Block& part, const Layout& all) {
 
 void alltoall(Schedule& schedule, const Layout& out, const Layout& in) {
   if (out.is_in_place()) return alltoall_in_place(schedule, in);
-  // The messages of a request have no stamp, so its tag keeps them apart. Empty ones also spare a
-  // member the wait for a block that was wrongly left out, but they link every two machines.
-  constexpr int most_linked_members = 64;
+  // The messages of a request have no stamp, so its tag keeps them apart.
   const Channel channel = schedule.reserve_channel(schedule.comm());
-  if (!schedule.is_blocking() && !in.has_one_length() &&
-      peer_count(channel.comm) <= most_linked_members)
-    schedule.keep_empty_blocks();
+  const auto tally = guard_empty_blocks(schedule, out, in);
   receive_from_all(schedule, in, channel);
   send_to_all(schedule, out, channel);
   const int rank = channel.comm->c_my_rank;
   if (OMPI_COMM_IS_INTRA(channel.comm)) schedule.copy(out[rank], in[rank]);
+  if (tally) schedule.settle_tally(*tally);
 }
 
 /// Even an empty block is a message. Where the blocks vary, a receiver may offer more than is sent,

@@ -82,6 +82,11 @@ Schedule::~Schedule() {
   for (opal_object_t* object : retained_) OBJ_RELEASE(object);
 }
 
+bool Schedule::can_run() const {
+  return pml::Messenger::instance != nullptr && OMPI_COMM_IS_INTRA(comm_) &&
+         (mode_ != Mode::persistent || pml::Communicator::of(comm_)->has_spare_context());
+}
+
 /// The members may start their persistent collectives in different orders.
 Channel Schedule::ordered_channel() {
   return mode_ == Mode::nonblocking ? Channel{comm_, shared_tag} : reserve_channel(comm_);
@@ -149,6 +154,21 @@ void Schedule::run_beside(std::function<Request(const Group&)> start) {
   add({.kind = Step::Kind::run});
 }
 
+void Schedule::settle_tally(std::uint64_t tally) {
+  ORRERY_INVARIANT(mode_ != Mode::blocking);
+  tally_ = tally;
+  run_beside([this](const Group& group) {
+    return group.start_allreduce(Bytes(&tally_, sizeof(tally_)), Bytes(&balance_, sizeof(balance_)),
+                                 operator_for<std::uint64_t>(Reduction::bitwise_xor));
+  });
+  add({.kind = Step::Kind::balance});
+}
+
+int Schedule::judge_balance() const {
+  if (const int error = awaited()->req_status.MPI_ERROR; error != MPI_SUCCESS) return error;
+  return balance_ == 0 ? MPI_SUCCESS : MPI_ERR_ARG;
+}
+
 void Schedule::move_to_own_group() {
   pml::Communicator& home = *pml::Communicator::of(comm_);
   const Result<Group> own = home.group().with_context(home.take_spare_context());
@@ -194,6 +214,7 @@ void Schedule::rewind() {
 bool Schedule::advance() {
   for (; next_ < steps_.size() && !has_failed(); ++next_) {
     if (steps_[next_].kind == Step::Kind::wait && !reap()) return false;
+    if (steps_[next_].kind == Step::Kind::balance && !has_ended(awaited())) return false;
     note(take(steps_[next_]));
   }
   return reap();
@@ -225,6 +246,7 @@ int Schedule::take(const Step& step) {
       break;
     case Step::Kind::copy: return coll::copy(from, to);
     case Step::Kind::reduce: return apply(from, to, op);
+    case Step::Kind::balance: return judge_balance();
     case Step::Kind::wait: return MPI_SUCCESS;
   }
   if (error == MPI_SUCCESS)

@@ -39,6 +39,8 @@ class Schedule {
   /// That of this member's own group. The communicator forgets it when the program frees that.
   [[nodiscard]] MPI_Comm local_comm() const { return local_comm_; }
   [[nodiscard]] bool is_blocking() const { return mode_ == Mode::blocking; }
+  /// Whether `run` may be used. All members agree on that.
+  [[nodiscard]] bool can_run() const;
   /// If the count at one end of a block is wrongly 0, the other end must not pair with a later
   /// call. Within a group over Orrery, a stamp or a tag sees to that. Elsewhere an empty block is a
   /// message too.
@@ -79,6 +81,9 @@ class Schedule {
   void run(std::function<Request(const Group&)> start);
   /// The same, but only the next wait waits for it.
   void run_beside(std::function<Request(const Group&)> start);
+  /// The collective fails unless the members' tallies cancel out by exclusive or. This takes the
+  /// place of `run`, and the later steps wait for it, though not for the earlier messages.
+  void settle_tally(std::uint64_t tally);
   /// The later steps wait until all earlier messages have completed. The schedule ends with one.
   void wait();
   /// Has the collective fail with that error, at every start.
@@ -99,7 +104,7 @@ class Schedule {
 
  private:
   struct Step {
-    enum class Kind { send, receive, receive_at_most, copy, reduce, run, wait };
+    enum class Kind { send, receive, receive_at_most, copy, reduce, run, balance, wait };
     Kind kind;
     int peer = 0;
     Block from = {};
@@ -118,6 +123,7 @@ class Schedule {
   /// The program may free a datatype, an operator or a communicator while a collective uses it.
   void retain(void* object);
   int take(const Step& step);
+  [[nodiscard]] int judge_balance() const;
   /// Frees the messages that have completed, and returns whether that was all of them.
   bool reap();
   void note(int error);
@@ -138,6 +144,8 @@ class Schedule {
   std::pmr::vector<opal_object_t*> retained_{&lists_};
   std::vector<Scratch> scratch_;
   std::function<Request(const Group&)> start_;
+  std::uint64_t tally_ = 0;
+  std::uint64_t balance_ = 0;        ///< Of all members' tallies.
   int lasting_error_ = MPI_SUCCESS;  ///< Every start fails with this.
   std::size_t next_ = 0;
   int error_ = MPI_SUCCESS;

@@ -23,6 +23,15 @@ inline std::uint64_t calls_on(MPI_Comm comm) {
                                          : pml::Communicator::of(comm)->skipped_calls.calls();
 }
 
+/// For a call that has failed. `calls` is what `calls_on` gave before it.
+inline void skip_unless_counted(MPI_Comm comm, bool is_landmark, bool is_blocking,
+                                std::uint64_t calls) {
+  if (pml::Messenger::instance != nullptr)
+    pml::Messenger::instance->skip_collective(comm, is_landmark, calls);
+  if (Supervisor::instance != nullptr)
+    Supervisor::instance->skip(comm, is_landmark, is_blocking, calls);
+}
+
 /// Makes a call that is collective on `comm`, which may be any handle. If it returns before it
 /// has begun any collective there, it counts as one all the same, or as skipped if it has failed.
 int count_call(MPI_Comm comm, bool is_landmark, bool is_blocking, const auto& call) {
@@ -33,8 +42,7 @@ int count_call(MPI_Comm comm, bool is_landmark, bool is_blocking, const auto& ca
   pml::Messenger* messenger = pml::Messenger::instance;
   Supervisor* supervisor = Supervisor::instance;
   if (error != MPI_SUCCESS) {
-    if (messenger != nullptr) messenger->skip_collective(comm, is_landmark, calls);
-    if (supervisor != nullptr) supervisor->skip(comm, is_landmark, is_blocking, calls);
+    skip_unless_counted(comm, is_landmark, is_blocking, calls);
   } else if (calls_on(comm) == calls) {
     if (messenger != nullptr) messenger->enter_collective(comm, false, is_landmark);
     if (supervisor != nullptr) supervisor->enter(comm, false, is_landmark);

@@ -19,6 +19,7 @@
 #include "mpi/osc/refusals.hpp"
 #include "mpi/pml/reports.hpp"
 #include "mpi/pml/topologies.hpp"
+#include "mpi/pml/waits.hpp"
 #include "mpi/version.hpp"
 
 // This needs the configuration that the headers above have brought in.
@@ -28,6 +29,7 @@ namespace orrery::mpi::hook {
 namespace {
 
 void prepare_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*provided*/) {
+  retain_common_libraries();
   select_orrery();
   hide_other_addresses();
 }
@@ -35,6 +37,7 @@ void prepare_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*p
 bool watch_calls() {
   if (coll::Supervisor::instance != nullptr) {
     coll::Supervisor::instance->start();
+    if (!pml::mend_waits_on_own_transports()) return false;
     pml::watch_reports();
   }
   return coll::watch_unseen_calls() && io::watch_refusals() && osc::watch_refused_fences();

@@ -82,6 +82,14 @@ int convert_unmixed(Arguments... arguments) {
   return io::with_one_format(own, arguments...);
 }
 
+/// Open MPI's own may give the size in memory.
+template <typename Count>
+int find_packed_size(const char* /*representation*/, Count count, MPI_Datatype type,
+                     MPI_Aint* size) {
+  *size = static_cast<MPI_Aint>(count * io::external32_size(type));
+  return OMPI_SUCCESS;
+}
+
 }  // namespace
 
 bool mend_external32() {
@@ -95,7 +103,10 @@ bool mend_external32() {
   functions[OPAL_DATATYPE_LONG_DOUBLE_COMPLEX] = convert<2>;
   const decltype(own_pack) pack = convert_unmixed<own_pack>;
   const decltype(own_unpack) unpack = convert_unmixed<own_unpack>;
-  return interpose(within_libmpi(), "ompi_datatype_pack_external", pack, own_pack) &&
+  const decltype(&ompi_datatype_pack_external_size) find_size = find_packed_size;
+  return interpose(within_libmpi(), "ompi_datatype_pack_external_size",
+                   reinterpret_cast<void*>(find_size)) != nullptr &&
+         interpose(within_libmpi(), "ompi_datatype_pack_external", pack, own_pack) &&
          interpose(within_libmpi(), "ompi_datatype_unpack_external", unpack, own_unpack);
 }
 

@@ -29,9 +29,12 @@ constexpr const char* bindings = "libmpi_mpifh.so.40";
 
 /// What this thread's next MPI_Comm_size says, or else 0.
 thread_local int feigned_size = 0;
+/// How many threads have one. The others keep away from it, since a thread's first look allocates.
+std::atomic<int> feigners = 0;
 
 constexpr auto give_size = [](auto original, MPI_Comm comm, int* size) {
-  if (feigned_size == 0) return original(comm, size);
+  if (feigners.load(std::memory_order_relaxed) == 0 || feigned_size == 0)
+    return original(comm, size);
   *size = std::exchange(feigned_size, 0);
   return MPI_SUCCESS;
 };
@@ -51,15 +54,38 @@ struct NeighbourExchange {
     std::vector<MPI_Fint> lists(2 * static_cast<std::size_t>(size), PMPI_Type_c2f(MPI_BYTE));
     std::copy_n(out_types, destinations, lists.begin());
     std::copy_n(types, sources, lists.begin() + size);
+    ++feigners;
     feigned_size = size;
     reinterpret_cast<decltype(&call)>(original)(out, out_counts, out_offsets, lists.data(), in,
                                                 counts, offsets, &lists[size], handle, rest...);
     feigned_size = 0;
+    --feigners;
   }
   static Export of(const char* name) { return {name, reinterpret_cast<void*>(call), &original}; }
 
   static inline void* original = nullptr;
 };
+
+/// For a call that may fail and yet free its object.
+template <MPI_Fint (*null_handle)()>
+struct Freeing {
+  static void call(MPI_Fint* handle, MPI_Fint* error) {
+    pml::has_freed_handle = false;
+    reinterpret_cast<decltype(&call)>(original)(handle, error);
+    if (std::exchange(pml::has_freed_handle, false)) *handle = null_handle();
+  }
+  static Export of(const char* name) { return {name, reinterpret_cast<void*>(call), &original}; }
+
+  static inline void* original = nullptr;
+};
+
+MPI_Fint null_file() {
+  return PMPI_File_c2f(MPI_FILE_NULL);
+}
+
+MPI_Fint null_communicator() {
+  return PMPI_Comm_c2f(MPI_COMM_NULL);
+}
 
 bool wrap_bindings() {
   constexpr const char* persistent =
@@ -67,7 +93,9 @@ bool wrap_bindings() {
   return pml::mend_fortran_waits(bindings) &&
          wrap_exports({NeighbourExchange<void*>::of("ompi_neighbor_alltoallw_f"),
                        NeighbourExchange<void*, void*>::of("ompi_ineighbor_alltoallw_f"),
-                       NeighbourExchange<void*, void*, void*>::of(persistent)},
+                       NeighbourExchange<void*, void*, void*>::of(persistent),
+                       Freeing<null_file>::of("ompi_file_close_f"),
+                       Freeing<null_communicator>::of("ompi_comm_disconnect_f")},
                       bindings);
 }
 

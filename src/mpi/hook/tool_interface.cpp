@@ -10,6 +10,13 @@ extern "C" {
 }
 #endif
 
+#include <dlfcn.h>
+#include <link.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
 namespace orrery::mpi::hook {
 
 void retain_tool_interface() {
@@ -19,6 +26,19 @@ void retain_tool_interface() {
   opal_init_util(nullptr, nullptr);
   ompi_info_register_framework_params(nullptr);
 #endif
+}
+
+void retain_common_libraries() {
+  int variables = 0;
+  if (OMPI_MAJOR_VERSION >= 5 || PMPI_T_cvar_get_num(&variables) != MPI_SUCCESS) return;
+  std::vector<std::string> names;
+  const auto note = [](dl_phdr_info* library, std::size_t, void* list) {
+    if (std::string_view(library->dlpi_name).find("/libmca_common_") != std::string_view::npos)
+      static_cast<std::vector<std::string>*>(list)->emplace_back(library->dlpi_name);
+    return 0;
+  };
+  ::dl_iterate_phdr(note, &names);
+  for (const std::string& name : names) ::dlopen(name.c_str(), RTLD_LAZY | RTLD_NOLOAD);
 }
 
 }  // namespace orrery::mpi::hook

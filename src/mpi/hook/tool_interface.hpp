@@ -8,4 +8,8 @@ namespace orrery::mpi::hook {
 /// what that holds, which then lasts until the process ends.
 void retain_tool_interface();
 
+/// For the start of MPI_Init, which unloads the components that are not chosen. The libraries that
+/// those share would go too, though an open tool interface still has their variables.
+void retain_common_libraries();
+
 }  // namespace orrery::mpi::hook

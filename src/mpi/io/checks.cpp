@@ -7,6 +7,7 @@
 #include "mpi/coll/supervisor.hpp"
 #include "mpi/io/data_access.hpp"
 #include "mpi/io/ompio.hpp"
+#include "mpi/pml/fortran_waits.hpp"
 #include "mpi/sharedfp/shared_pointer.hpp"
 
 namespace orrery::mpi::io {
@@ -117,6 +118,7 @@ int close_file(MPI_File* file) {
   const bool harmed = messenger.failures() != failures &&
                       messenger.refuses(comm, MPI_PROC_NULL, pml::some_collective_tag);
   OBJ_RELEASE(comm);
+  pml::has_freed_handle = true;
   return harmed ? pml::error_of_loss : OMPI_SUCCESS;
 }
 

@@ -29,9 +29,10 @@ void remove_name(const ompio_file_t& state) {
 int close(MPI_File file) {
   ompio_file_t& state = state_of(file);
   auto* pointer = static_cast<sharedfp::SharedPointer*>(state.f_sharedfp_data);
-  const bool is_used_afar = pointer != nullptr && !pointer->close();
+  bool is_used_afar = pointer != nullptr && !pointer->close();
   free_member_locks(state);
   const bool are_all_done = have_all_come(state.f_comm);
+  if (is_used_afar && !are_all_done) is_used_afar = !pointer->close_again();
   if ((state.f_amode & MPI_MODE_DELETE_ON_CLOSE) != 0 && has_descriptor(file)) {
     state.f_amode &= ~MPI_MODE_DELETE_ON_CLOSE;
     // On NFS, a file that loses its name is taken from the other machines that have it open.

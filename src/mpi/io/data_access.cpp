@@ -5,6 +5,7 @@
 #include "mpi/io/file_lock.hpp"
 #include "mpi/io/member_locks.hpp"
 #include "mpi/io/portions.hpp"
+#include "mpi/io/unread_rest.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/sharedfp/shared_pointer.hpp"
 
@@ -106,6 +107,8 @@ ssize_t access(ompio_file_t* state) {
                              : transfer_in_portions(*state, own_calls.load()->*entry);
   const ssize_t least = type == F_WRLCK ? whole : 0;
   if (length < least && error_of_access == MPI_SUCCESS) error_of_access = MPI_ERR_IO;
+  if (length < whole && error_of_access == MPI_SUCCESS && !UnreadRest::note_short_read())
+    error_of_access = MPI_ERR_NO_MEM;
   return length;
 }
 

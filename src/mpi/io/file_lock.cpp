@@ -3,7 +3,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <optional>
+#include <string>
 #include <thread>
 
 #include "mpi/io/open_file_locks.hpp"
@@ -198,12 +200,25 @@ std::vector<Rank> lost_ranks() {
                                              : std::vector<Rank>();
 }
 
-/// A program's lock on the whole file hides the marks, and may be a lost rank's unless that is
-/// dead.
+/// The system names a holder only on this host, and not for a lock of an open file. A rank's
+/// children pass for that rank.
+bool may_be_rank(pid_t holder, Rank rank) {
+  if (holder <= 0) return true;
+  std::ifstream environment("/proc/" + std::to_string(holder) + "/environ");
+  constexpr std::string_view name = "PMIX_RANK=";
+  for (std::string entry; std::getline(environment, entry, '\0');) {
+    if (entry.starts_with(name)) return entry.substr(name.size()) == std::to_string(rank.value);
+  }
+  return true;
+}
+
+/// A program's lock on the whole file hides the marks. It may be a lost rank's, unless that is dead
+/// or the holder is known to be another.
 bool is_a_lost_ranks(const FileLock& lock) {
   return std::ranges::any_of(lost_ranks(), [&](Rank rank) {
     const auto found = find_obstacle(mark_of(rank, lock), F_GETLK, lock.type);
-    return found && !(is_a_programs(*found) && pml::Messenger::instance->has_died(rank));
+    if (!found || !is_a_programs(*found)) return found.has_value();
+    return !pml::Messenger::instance->has_died(rank) && may_be_rank(found->l_pid, rank);
   });
 }
 

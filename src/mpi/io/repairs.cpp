@@ -4,6 +4,7 @@
 
 #include "mpi/io/agreement.hpp"
 #include "mpi/io/ompio.hpp"
+#include "mpi/io/representation.hpp"
 #include "mpi/io/view.hpp"
 
 namespace orrery::mpi::io {
@@ -25,6 +26,15 @@ int under_mutex(MPI_File file, const auto& call) {
 int read_all(MPI_File file, void* buffer, int count, MPI_Datatype type, MPI_Status* status) {
   return under_mutex(file, [&](ompio_file_t& state) {
     return mca_common_ompio_file_read_all(&state, buffer, count, type, status);
+  });
+}
+
+/// Open MPI's own ends by setting the count to the bytes in memory, and not to those in the file.
+int write_all(MPI_File file, const void* buffer, int count, MPI_Datatype type, MPI_Status* status) {
+  return under_mutex(file, [&](ompio_file_t& state) {
+    const int error = mca_common_ompio_file_write_all(&state, buffer, count, type, status);
+    if (status != MPI_STATUS_IGNORE) status->_ucount = count * size_in_file(state, type);
+    return error;
   });
 }
 
@@ -86,6 +96,7 @@ void repair_calls(MPI_File file) {
   if (!is_ompio(file)) return;
   mca_io_base_module_2_0_0_t& table = file->f_io_selected_module.v2_0_0;
   table.io_module_file_read_all = read_all;
+  table.io_module_file_write_all = write_all;
   table.io_module_file_get_byte_offset = get_byte_offset;
   own_seek = std::exchange(table.io_module_file_seek, seek);
   own_set_size = std::exchange(table.io_module_file_set_size, set_size);

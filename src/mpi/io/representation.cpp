@@ -1,8 +1,10 @@
 #include "mpi/io/representation.hpp"
 
+#include <optional>
 #include <utility>
 
 #include "mpi/io/external_types.hpp"
+#include "mpi/io/unread_rest.hpp"
 
 namespace orrery::mpi::io {
 namespace {
@@ -52,20 +54,49 @@ int get_type_extent(MPI_File file, MPI_Datatype type, MPI_Aint* extent) {
   return twin ? call(file, twin.get(), extent) : MPI_ERR_TYPE;
 }
 
+/// For the first bytes of an item in the file. An element that is incomplete counts as it is.
+std::size_t length_of_start(std::size_t bytes, MPI_Datatype type) {
+  constexpr std::size_t long_in_file = 4;
+  if (ompi_datatype_is_predefined(type) != 0)
+    return bytes < long_in_file ? bytes : bytes + sizeof(long) - long_in_file;
+  const OwnedType twin = bytes > 0 ? external32_twin(type) : nullptr;
+  for (std::size_t whole = bytes; twin && whole > 0; --whole) {
+    MPI_Status status{};
+    status._ucount = whole;
+    MPI_Count elements = MPI_UNDEFINED;
+    PMPI_Get_elements_x(&status, twin.get(), &elements);
+    if (elements == MPI_UNDEFINED) continue;
+    PMPI_Status_set_elements_x(&status, type, elements);
+    return status._ucount + bytes - whole;
+  }
+  return bytes;
+}
+
+/// For a type that shrinks. Its elements may not all do so, which matters if an item is incomplete.
+void count_in_memory(MPI_Status& status, MPI_Datatype type) {
+  if (const std::size_t size = external32_size(type); size > 0)
+    status._ucount =
+        status._ucount / size * type->super.size + length_of_start(status._ucount % size, type);
+}
+
 /// A status must count bytes in memory.
 template <auto entry, typename... Arguments>
 int access(MPI_File file, Arguments... arguments) {
   const auto call = inner<entry>.load();
-  const int error = is_external32(state_of(file).f_datarep)
-                        ? with_one_format(call, file, arguments...)
-                        : call(file, arguments...);
+  if (!is_external32(state_of(file).f_datarep)) return call(file, arguments...);
+  std::tuple all(arguments...);
+  MPI_Datatype type = std::get<MPI_Datatype>(all);
+  MPI_Status spare{};
+  MPI_Status*& status = std::get<MPI_Status*>(all);
+  if (status == MPI_STATUS_IGNORE) status = &spare;
+  std::optional<UnreadRest> rest;
+  if constexpr ((std::is_same_v<Arguments, void*> || ...))
+    rest.emplace(coll::Block(std::get<void*>(all), std::get<int>(all), type));
+  const int error =
+      std::apply([&](Arguments... each) { return with_one_format(call, file, each...); }, all);
   if (error != OMPI_SUCCESS) return error;
-  MPI_Datatype type = std::get<MPI_Datatype>(std::tuple(arguments...));
-  MPI_Status* status = std::get<MPI_Status*>(std::tuple(arguments...));
-  if (status == MPI_STATUS_IGNORE || !shrinks(state_of(file).f_datarep, type)) return OMPI_SUCCESS;
-  if (const std::size_t size = external32_size(type); size > 0)
-    status->_ucount =
-        static_cast<std::size_t>(__uint128_t{status->_ucount} * type->super.size / size);
+  if (shrinks_in_external32(type)) count_in_memory(*status, type);
+  if (rest) rest->restore(status->_ucount);
   return OMPI_SUCCESS;
 }
 

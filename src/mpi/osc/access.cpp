@@ -106,7 +106,7 @@ bool Transfer::can_be_in_place(const char* base) const {
          result_.all_of(has_whole_length);
 }
 
-void Transfer::make_in_place(char* base, const Gate& gate) const {
+bool Transfer::make_in_place(char* base, const Gate& gate) {
   Walk target(base, target_);
   Walk operand(access_.operand.base, operand_);
   Walk result(access_.result ? access_.result->base : nullptr, result_);
@@ -115,15 +115,31 @@ void Transfer::make_in_place(char* base, const Gate& gate) const {
     const std::size_t run = std::min({left, target.run(), operand.run(), result.run()});
     if (access_.is_atomic) {
       const Update update{target.here(), run, operand.here(), expected, result.here()};
-      if (!update.make(form_, gate)) return;
+      if (const std::size_t made = update.make(form_, &gate); made < run) {
+        skip(length_left_ - left + made);
+        return false;
+      }
     } else if (form_.fetches) {
       std::memmove(result.here(), target.here(), run);
     } else if (!gate.copy(target.here(), operand.here(), run)) {
-      return;
+      return false;
     }
-    if ((left -= run) == 0) return;
+    if ((left -= run) == 0) break;
     for (Walk* walk : {&target, &operand, &result}) walk->pass(run);
   }
+  return true;
+}
+
+void Transfer::skip(std::size_t length) {
+  for (Cursor* pieces : {&target_, &operand_, &result_}) {
+    for (std::size_t left = length; left > 0 && !pieces->is_over();) {
+      const std::size_t run = std::min(left, pieces->front().length);
+      pieces->pass(run);
+      left -= run;
+    }
+  }
+  length_left_ -= length;
+  operand_left_ -= std::min(operand_left_, length);
 }
 
 bool Transfer::try_directly(Origin& origin) const {

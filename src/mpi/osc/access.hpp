@@ -42,8 +42,9 @@ class Transfer {
 
   /// Whether loads and stores can make it, in a part that is mapped at `base`.
   [[nodiscard]] bool can_be_in_place(const char* base) const;
-  /// It ends early if the gate is shut.
-  void make_in_place(char* base, const Gate& gate) const;
+  /// Returns false if the gate has barred it. What is left of an accumulate can then be issued, and
+  /// so can all of a put.
+  [[nodiscard]] bool make_in_place(char* base, const Gate& gate);
   /// Makes a contiguous put or get as one of Orrery's writes or reads, where that is the quicker
   /// way. Returns whether it has.
   bool try_directly(Origin& origin) const;
@@ -57,6 +58,9 @@ class Transfer {
 
  private:
   explicit Transfer(const Access& access) : access_(access) {}
+
+  /// Leaves out so many bytes of an accumulate that can be in place.
+  void skip(std::size_t length);
 
   const Access& access_;
   Record form_;

@@ -72,7 +72,9 @@ void Barrier::arrive() {
 }
 
 void Barrier::tell(int round, const Record& record) {
-  roster_.tell((roster_.own_rank() + (1 << round)) % roster_.size(), record);
+  const int rank = (roster_.own_rank() + (1 << round)) % roster_.size();
+  if (record.kind == Kind::breakdown) return roster_.tell_why(rank, record);
+  roster_.tell(rank, record);
 }
 
 }  // namespace orrery::mpi::osc

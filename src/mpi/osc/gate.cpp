@@ -7,7 +7,8 @@
 #include <sys/rseq.h>
 
 // The frame of a sequence. It runs from label 1 to label 2, and the kernel sends a thread that it
-// has interrupted there to label 4. The stores are skipped unless `passed` is set.
+// has interrupted there to label 4. The stores are skipped unless `passed` is set. It stays clear
+// once the `tries` are used up.
 #define ORRERY_THROUGH_GATE(stores)     \
   ".pushsection .data.rel.ro, \"aw\"\n" \
   ".balign 32\n"                        \
@@ -16,14 +17,18 @@
   ".popsection\n"                       \
   "jmp 4f\n"                            \
   ".long %c[signature]\n"               \
-  "4: lea 3b(%%rip), %[passed]\n"       \
+  "4: xor %[passed], %[passed]\n"       \
+  "dec %[tries]\n"                      \
+  "jz 2f\n"                             \
+  "lea 3b(%%rip), %[passed]\n"          \
   "mov %[passed], %[sequence]\n"        \
   "1: movzbq %[gate], %[passed]\n"      \
   "test %[passed], %[passed]\n"         \
   "jz 2f\n" stores                      \
   "\n"                                  \
   "2: movq $0, %[sequence]\n"
-#define ORRERY_GATE_OUTPUTS [passed] "=&r"(passed), [sequence] "=m"(own_area().rseq_cs)
+#define ORRERY_GATE_OUTPUTS \
+  [passed] "=&r"(passed), [tries] "+&r"(tries), [sequence] "=m"(own_area().rseq_cs)
 #define ORRERY_GATE_INPUTS(gate_flag) [gate] "m"(gate_flag), [signature] "i"(RSEQ_SIG)
 
 namespace orrery::mpi::osc {
@@ -35,6 +40,8 @@ using Flag = std::atomic<bool>;
 constexpr std::size_t shortest_string = 64;
 constexpr std::size_t longest_string = 512 << 10;
 constexpr std::size_t line_length = 64;
+/// A thread that a debugger runs step by step is interrupted in every try.
+constexpr unsigned most_tries = 16;
 
 rseq& own_area() {
   return *reinterpret_cast<rseq*>(static_cast<char*>(__builtin_thread_pointer()) + __rseq_offset);
@@ -45,6 +52,7 @@ template <typename Word>
 bool copy_words(const Flag& gate, char* to, const char* from, std::size_t length) {
   std::uintptr_t passed = 1;
   for (std::size_t at = 0; at < length && passed != 0; at += sizeof(Word)) {
+    unsigned tries = most_tries;
     Word word = 0;
     std::memcpy(&word, from + at, sizeof(word));
     asm volatile(ORRERY_THROUGH_GATE("mov %[word], (%[to])")
@@ -58,6 +66,7 @@ bool copy_words(const Flag& gate, char* to, const char* from, std::size_t length
 /// The registers say how far an interrupted instruction has come.
 bool copy_string(const Flag& gate, char* to, const char* from, std::size_t length) {
   std::uintptr_t passed = 0;
+  unsigned tries = most_tries;
   asm volatile(ORRERY_THROUGH_GATE("rep movsb")
                : "+&D"(to), "+&S"(from), "+&c"(length), ORRERY_GATE_OUTPUTS
                : ORRERY_GATE_INPUTS(gate)
@@ -67,6 +76,7 @@ bool copy_string(const Flag& gate, char* to, const char* from, std::size_t lengt
 
 bool copy_lines(const Flag& gate, char* to, const char* from, std::size_t length) {
   std::uintptr_t passed = 0;
+  unsigned tries = most_tries;
   std::size_t at = 0;
   asm volatile(ORRERY_THROUGH_GATE("jmp 6f\n"
                                    "5: movups (%[from], %[at]), %%xmm0\n"
@@ -108,12 +118,22 @@ bool Gate::copy(char* to, const char* from, std::size_t length) const {
 
 Gate::Swap Gate::swap(Cell* cell, Cell& expected, Cell wanted) const {
   std::uintptr_t passed = 0;
+  unsigned tries = most_tries;
   bool was_equal = false;
   asm volatile(ORRERY_THROUGH_GATE("lock cmpxchg16b (%[cell])")
                : "+&a"(expected[0]), "+&d"(expected[1]), "=@ccz"(was_equal), ORRERY_GATE_OUTPUTS
                : "b"(wanted[0]), "c"(wanted[1]), [cell] "r"(cell), ORRERY_GATE_INPUTS(is_open_)
                : "memory");
-  if (passed == 0) return Swap::shut;
+  if (passed == 0) return Swap::barred;
+  return was_equal ? Swap::done : Swap::differed;
+}
+
+Gate::Swap Gate::swap_own(Cell* cell, Cell& expected, Cell wanted) {
+  bool was_equal = false;
+  asm volatile("lock cmpxchg16b (%[cell])"
+               : "+&a"(expected[0]), "+&d"(expected[1]), "=@ccz"(was_equal)
+               : "b"(wanted[0]), "c"(wanted[1]), [cell] "r"(cell)
+               : "memory");
   return was_equal ? Swap::done : Swap::differed;
 }
 
@@ -133,7 +153,11 @@ bool Gate::copy(char*, const char*, std::size_t) const {
 }
 
 Gate::Swap Gate::swap(Cell*, Cell&, Cell) const {
-  return Swap::shut;
+  return Swap::barred;
+}
+
+Gate::Swap Gate::swap_own(Cell*, Cell&, Cell) {
+  return Swap::barred;
 }
 
 }  // namespace orrery::mpi::osc

@@ -3,7 +3,7 @@
 // A look at a flag before a plain store is not enough, since a thread may be stopped between the
 // two, and make its store long after it has been lost. So the look and the store form one of
 // Linux's restartable sequences. A thread that has lost its core or taken a signal begins again
-// with the look.
+// with the look. If that keeps happening it is barred, as by a shut gate.
 #pragma once
 
 #include <sys/types.h>
@@ -21,7 +21,7 @@ struct alignas(16) Cell : std::array<std::uint64_t, 2> {};
 /// It lies in shared memory, where it begins shut.
 class alignas(64) Gate {
  public:
-  enum class Swap : std::uint8_t { done, differed, shut };
+  enum class Swap : std::uint8_t { done, differed, barred };
   /// It names a thread that is within an access, or is 0.
   using Lane = std::atomic<pid_t>;
 
@@ -38,10 +38,12 @@ class alignas(64) Gate {
   [[nodiscard]] Lane* enter();
   static void leave(Lane& lane) { lane = 0; }
 
-  /// Returns false if the gate was shut before the end. One aligned word is one store.
+  /// Returns false if it was barred before the end. One aligned word is one store.
   [[nodiscard]] bool copy(char* to, const char* from, std::size_t length) const;
   /// Sets `expected` to what it has found.
   Swap swap(Cell* cell, Cell& expected, Cell wanted) const;
+  /// The same for the owner of the memory, which passes no gate.
+  static Swap swap_own(Cell* cell, Cell& expected, Cell wanted);
 
  private:
   /// A thread that keeps its core looks again after so many bytes.

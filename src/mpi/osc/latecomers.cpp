@@ -15,8 +15,8 @@ constexpr std::size_t longest_copy = 256 << 20;
 
 void Latecomers::add(const std::vector<int>& origins, std::span<char> part) {
   const bool is_wanted = std::ranges::any_of(origins, [&](int each) { return has_heeded(each); });
-  const Copy copy = is_wanted && copy_.expired() ? copy_of(part) : nullptr;
-  if (copy) copy_ = copy;
+  // A copy would lack the stores of an earlier epoch that has yet to end.
+  const Copy copy = is_wanted && epochs_.empty() ? copy_of(part) : nullptr;
   for (const int origin : origins) epochs_[origin].push_back(has_heeded(origin) ? copy : nullptr);
 }
 

@@ -37,7 +37,6 @@ class Latecomers {
 
   std::set<int> heedful_;
   std::map<int, std::deque<Copy>> epochs_;  ///< By origin. None is empty.
-  std::weak_ptr<const Mapping> copy_;       ///< There is only one at a time.
 };
 
 }  // namespace orrery::mpi::osc

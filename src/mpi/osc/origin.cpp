@@ -31,6 +31,8 @@ char* Origin::issue(int target, Record record, Expectation expectation) {
     std::size_t charge = std::exchange(ledger.unconfirmed, 0) + sizeof(Awaited);
     for (const Piece& piece : expectation.pieces) charge += sizeof(piece) + piece.length;
     charged_ += charge;
+    ledger.charged += charge;
+    if (!expectation.pieces.empty()) ++ledger.fetches;
     ledger.awaited.push_back({std::move(expectation), charge});
   }
   if (roster_[target].lost) lose(target);
@@ -121,6 +123,16 @@ void Origin::end_oldest_transfer(Ledger& ledger, int error) {
   finished_.push_back(request);
 }
 
+bool Origin::has_room(int target) const {
+  const std::size_t share = std::max(kept_by_target / roster_.size(), least_share);
+  if (charged_ < std::min(share, budget)) return true;
+  const auto found = ledgers_.find(target);
+  // A silent target may hold the whole budget, so one that owes nothing gets more room.
+  if (found == ledgers_.end() || (found->second.awaited.empty() && found->second.transfers.empty()))
+    return charged_ < 2 * budget;
+  return charged_ < budget && (found->second.fetches == 0 || found->second.charged < share);
+}
+
 bool Origin::has_records(int target) const {
   const auto found = ledgers_.find(target);
   return found != ledgers_.end() && found->second.has_records();
@@ -190,6 +202,8 @@ void Origin::settle_oldest(Ledger& ledger, int error) {
   }
   if (expectation.ends_request) finished_.push_back(expectation.request);
   charged_ -= charge;
+  ledger.charged -= charge;
+  if (!expectation.pieces.empty()) --ledger.fetches;
   ++ledger.answers;
   ledger.awaited.pop_front();
 }

@@ -56,7 +56,7 @@ class Origin {
   [[nodiscard]] bool is_settled(int target) const;
   /// While this is false, an access waits. No answer waits for a target's program, so that is not
   /// long.
-  [[nodiscard]] bool has_room() const { return charged_ < budget; }
+  [[nodiscard]] bool has_room(int target) const;
 
   /// These ask for an answer to everything issued so far.
   Mark mark(int target);
@@ -79,6 +79,10 @@ class Origin {
  private:
   /// For the bytes of records and their answers that are under way.
   static constexpr std::size_t budget = 4 << 20;
+  /// A target that is slow to send its answers has to keep those, or the records behind them. So
+  /// the origins share this much, though each has at least the second.
+  static constexpr std::size_t kept_by_target = 64 << 20;
+  static constexpr std::size_t least_share = 128 << 10;
   /// A record is answered if this much has gone to its target since the last that was.
   static constexpr std::size_t most_unconfirmed = 256 << 10;
 
@@ -100,6 +104,8 @@ class Origin {
     std::deque<Awaited> awaited;
     std::uint64_t answers = 0;
     std::size_t unconfirmed = 0;
+    std::size_t charged = 0;  ///< For the records that are awaited.
+    std::size_t fetches = 0;  ///< How many of those have a result.
     int error = MPI_SUCCESS;
     std::deque<Transfer> transfers;
     std::uint64_t transfers_ended = 0;

@@ -15,7 +15,7 @@ int Window::lock(int rank, Mode mode, int assertions) {
   } else {
     ask_for_lock(rank, mode);
   }
-  if (await_verdict(held, rank) == Verdict::granted) return MPI_SUCCESS;
+  if (await_verdict(held, rank, false) == Verdict::granted) return MPI_SUCCESS;
   locks_.erase(rank);
   return outcome(error_of_loss);
 }
@@ -48,14 +48,14 @@ Verdict Window::try_to_lock_all(Lock& held, std::uint16_t attempt, std::optional
   }
   if (busy) {
     ask_for_lock(*busy, Mode::shared);
-    await_verdict(held, *busy);
+    await_verdict(held, *busy, true);
   }
   for (int rank = 0; rank < roster_.size(); ++rank) {
     if (rank != busy) ask_for_lock(rank, Mode::shared_with_all, attempt);
   }
   Verdict worst = Verdict::granted;
   for (int rank = 0; rank < roster_.size(); ++rank) {
-    const Verdict verdict = await_verdict(held, rank);
+    const Verdict verdict = await_verdict(held, rank, true);
     if (verdict == Verdict::busy && worst == Verdict::granted) busy = rank;
     worst = std::max(worst, verdict);
   }
@@ -75,19 +75,23 @@ void Window::ask_for_lock(int rank, Mode mode, std::uint16_t attempt) {
                {.kind = Kind::lock, .detail = static_cast<std::int32_t>(mode), .attempt = attempt});
 }
 
-Verdict Window::await_verdict(Lock& held, int rank) {
+Verdict Window::await_verdict(Lock& held, int rank, bool needs_all) {
   // Only the target knows who holds its lock.
   service_.await_program(
       held, wire::WindowWait::lock, [] { return any_source; },
-      [&] { return roster_[rank].lost || locks_[rank].verdict; });
+      [&] {
+        return roster_[rank].lost || locks_[rank].verdict || (needs_all && !first_loss_.empty());
+      });
   opal_atomic_mb();
-  return roster_[rank].lost ? Verdict::failed : *locks_[rank].verdict;
+  return roster_[rank].lost ? Verdict::failed : locks_[rank].verdict.value_or(Verdict::failed);
 }
 
+/// This also withdraws a request that has no verdict yet. If one is on its way, it comes before the
+/// answer.
 Mark Window::release(int rank) {
   opal_atomic_mb();
   const HeldLock ended = locks_.extract(rank).mapped();
-  if (ended.asked && ended.verdict == Verdict::granted) {
+  if (ended.asked && ended.verdict.value_or(Verdict::granted) == Verdict::granted) {
     origin_.issue(rank, {.kind = Kind::unlock, .answered = true});
   }
   return origin_.mark(rank);

@@ -18,7 +18,7 @@ enum class Kind : std::uint8_t {
   answer,     ///< To the oldest unanswered record. `detail` is MPI's error code.
   lock,       ///< `detail` is a `Mode`.
   verdict,    ///< On a lock. `detail` is a `Verdict`.
-  unlock,     ///< It is answered.
+  unlock,     ///< It is answered, and also withdraws a request for the lock.
   post,       ///< The sender has opened an exposure epoch.
   complete,   ///< Ends an access epoch, and is answered. `detail` is the error of a failed store.
   shortfall,  ///< Likewise, for a store that has failed before the barrier numbered `attempt`.
@@ -29,7 +29,7 @@ enum class Kind : std::uint8_t {
   arrival,    ///< At a barrier. `detail` is the round, and `attempt` the sender's refused fences.
   refusal,    ///< Of a fence. `detail` is the barriers so far, and `attempt` as in an arrival.
   breakdown,  ///< The sender's barriers fail past `detail`. `attempt` is 1 if that is for a
-              ///< refusal.
+              ///< refusal. This and the next may have a `Blame` for their payload.
   departure,  ///< The sender no longer has the window, and has passed `detail` barriers.
 };
 

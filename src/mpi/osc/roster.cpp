@@ -20,6 +20,24 @@ char* Roster::tell(int rank, Record record) {
   return append(exchange_, members_[rank].peer, record);
 }
 
+void Roster::tell_why(int rank, Record record) {
+  record.payload_length = blame_ ? sizeof(Blame) : 0;
+  char* body = tell(rank, record);
+  if (blame_) std::memcpy(body, &*blame_, sizeof(Blame));
+}
+
+void Roster::take_blame(Body body) {
+  if (body.size() != sizeof(Blame)) return;
+  Blame told{};
+  std::memcpy(&told, body.data(), sizeof(told));
+  blame(told);
+}
+
+std::optional<Peer> Roster::culprit() const {
+  if (!blame_) return std::nullopt;
+  return members_.at(blame_->lost == own_rank_ ? blame_->witness : blame_->lost).peer;
+}
+
 char* append(Exchange& exchange, Peer to, const Record& record) {
   char* room = exchange.append(to, sizeof(record) + record.body_length());
   std::memcpy(room, &record, sizeof(record));

@@ -25,6 +25,12 @@ struct Member {
   }
 };
 
+/// The first loss that a member has seen or heard of. Both are ranks in the window.
+struct Blame {
+  std::int32_t witness;
+  std::int32_t lost;
+};
+
 class Roster {
  public:
   Roster(Exchange& exchange, std::vector<Member> members, int own_rank);
@@ -36,15 +42,24 @@ class Roster {
   [[nodiscard]] int rank_of(Peer peer) const;
   [[nodiscard]] const Exchange& exchange() const { return exchange_; }
   void mark_lost(int rank) { members_[rank].lost = true; }
+  /// Only the first counts.
+  void blame(Blame blame) { blame_ = blame_.value_or(blame); }
+  /// From a record that `tell_why` has sent.
+  void take_blame(Body body);
+  /// The lost member, or the witness if that is this one.
+  [[nodiscard]] std::optional<Peer> culprit() const;
   void set_key(int rank, std::optional<Key> key) { members_[rank].key = key; }
 
   /// Returns the room for the record's body, which must be filled at once.
   char* tell(int rank, Record record);
+  /// For a record that may fail the receiver's calls. Its body is the blame, if there is any.
+  void tell_why(int rank, Record record);
 
  private:
   Exchange& exchange_;
   std::vector<Member> members_;
   int own_rank_;
+  std::optional<Blame> blame_;
 };
 
 /// Appends a record that is fully addressed, and returns the room for its body.

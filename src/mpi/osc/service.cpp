@@ -9,6 +9,7 @@
 #include "base/invariant.hpp"
 #include "mpi/osc/lookout.hpp"
 #include "mpi/osc/window.hpp"
+#include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::osc {
 namespace {
@@ -105,9 +106,14 @@ bool Service::progress() {
   if (has_one_core_) called_.store(true, std::memory_order_relaxed);
   Lock held = lock();
   const bool worked = advance();
+  if (!unnamed_losses_.empty()) name_losses();
   const WindowRequests finished = std::exchange(finished_, {});
   held.unlock();
-  for (WindowRequest* request : finished) request->complete();
+  for (WindowRequest* request : finished) {
+    if (request->error != MPI_SUCCESS && pml::Messenger::instance != nullptr)
+      pml::Messenger::instance->note_failed_request();
+    request->complete();
+  }
   return worked || !finished.empty();
 }
 
@@ -188,6 +194,15 @@ bool Service::has_lost_any(std::span<const ProcessName> names) const {
          std::ranges::any_of(names, [&](ProcessName name) { return lost_.contains(name); });
 }
 
+void Service::name_losses(std::optional<Peer> culprit) {
+  const std::vector<Rank> ranks = std::exchange(unnamed_losses_, {});
+  if (pml::Messenger::instance == nullptr) return;
+  pml::LossMessage& message = pml::Messenger::instance->loss_message();
+  message.add(ranks);
+  if (const auto name = culprit ? names_.find(*culprit) : names_.end(); name != names_.end())
+    message.blame(rank_in_world(name->second));
+}
+
 void Service::take(Peer from, std::span<const char> parcel) {
   activity_.store(activity_ + 1, std::memory_order_relaxed);
   if (postponed_.empty() || !postponed_.contains(from)) parcel = carry_out(from, parcel, true);
@@ -241,11 +256,12 @@ bool Service::settle_transfers() {
 
 void Service::lose(Peer peer, Cause cause) {
   resume(peer, false);
-  for (const auto& [number, window] : windows_) window->shut_gates(peer, cause);
+  for (const auto& [number, window] : windows_) window->shut_out(peer, cause);
   if (const auto name = names_.find(peer); name != names_.end()) {
     lost_.insert(name->second);
     if (pml::is_loss(cause)) {
       untaken_losses_.push_back({rank_in_world(name->second), cause});
+      unnamed_losses_.push_back(rank_in_world(name->second));
       has_losses_ = true;
     }
     const bool is_seen_by_all = cause == Cause::peer_died || cause == Cause::peer_left;

@@ -82,6 +82,9 @@ class Service final : public pml::Companion, private Exchange::Listener {
   /// The window has begun a read or a write.
   void watch_transfers(WindowNumber number) { transferring_.insert(number); }
   void recognize(Peer peer, ProcessName name) { names_[peer] = name; }
+  /// Has the error's text name the ranks that are lost, or else the culprit if there is one. It is
+  /// for the application's threads.
+  void name_losses(std::optional<Peer> culprit = {});
   /// Only a process that has been recognized counts.
   [[nodiscard]] bool has_lost_any(std::span<const ProcessName> names) const;
 
@@ -119,6 +122,7 @@ class Service final : public pml::Companion, private Exchange::Listener {
   std::map<Peer, ProcessName> names_;
   std::set<ProcessName> lost_;
   std::vector<pml::Loss> untaken_losses_;
+  std::vector<Rank> unnamed_losses_;
   WindowNumber latest_number_ = 0;
   WindowRequests finished_;
   QuietThread thread_;

@@ -84,7 +84,7 @@ void Target::access(const Record& record, Body body, const char* copy) {
   const Body payload = body.subspan(record.pieces_length());
   std::optional<OriginsModes> modes;
   if (record.effect == Effect::combine) modes.emplace(record.modes);
-  if (own_gate_.is_open() && suits_cells(record) && has_whole_elements(record, pieces))
+  if (has_neighbours_ && suits_cells(record) && has_whole_elements(record, pieces))
     return update(record, pieces, payload, result);
   if (record.fetches) gather(result, base_, pieces);
   change(record, pieces, length, payload);
@@ -102,7 +102,7 @@ void Target::update(const Record& record, const Pieces& pieces, Body payload, ch
       if (is_whole(record, reinterpret_cast<std::uintptr_t>(values))) {
         const Update cells{values, run.length, operand.empty() ? nullptr : operand.data(),
                            swaps ? operand.data() + run.length : nullptr, result};
-        static_cast<void>(cells.make(record, own_gate_));
+        cells.make(record, nullptr);
       } else {
         if (result != nullptr) gather(result, base_, {run});
         change(record, {run}, run.length, operand);

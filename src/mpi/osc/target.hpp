@@ -14,9 +14,7 @@ class Target {
   /// A dynamic window has no base, and its displacements are addresses. If it `has_neighbours`,
   /// accumulates also come as loads and stores.
   Target(Roster& roster, void* base, bool dynamic, bool has_neighbours)
-      : roster_(roster), base_(base), dynamic_(dynamic) {
-    if (has_neighbours) own_gate_.open();
-  }
+      : roster_(roster), base_(base), dynamic_(dynamic), has_neighbours_(has_neighbours) {}
 
   void attach(const void* start, std::size_t length);
   void detach(const void* start);
@@ -42,7 +40,7 @@ class Target {
   Roster& roster_;
   void* base_;
   bool dynamic_;
-  Gate own_gate_{};
+  bool has_neighbours_;
   std::multimap<std::uintptr_t, std::uintptr_t> attached_;  ///< From starts to ends.
   std::map<int, Effect> untold_misses_;  ///< The accesses outside the window, by origin.
   WindowLock lock_;

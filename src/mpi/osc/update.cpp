@@ -45,12 +45,25 @@ void work_out(const Update& update, const Record& form, const Overlap& overlap, 
   }
 }
 
+/// Returns false if it is barred. An element that one load takes whole needs no swap if it stays as
+/// it is.
+bool swap_in(const Update& update, const Record& form, const Gate* gate, Cell* cell, Cell& old,
+             Cell& wanted) {
+  const bool loads_are_whole = form.arithmetic.size < sizeof(Cell);
+  while (!loads_are_whole || old[0] != wanted[0] || old[1] != wanted[1]) {
+    const Gate::Swap swap =
+        gate != nullptr ? gate->swap(cell, old, wanted) : Gate::swap_own(cell, old, wanted);
+    if (swap != Gate::Swap::differed) return swap == Gate::Swap::done;
+    wanted = old;
+    work_out(update, form, Overlap(update, cell, 1), &wanted);
+  }
+  return true;
+}
+
 }  // namespace
 
-/// An element that one load takes whole needs no swap if it stays as it is.
-bool Update::make(const Record& form, const Gate& gate) const {
+std::size_t Update::make(const Record& form, const Gate* gate) const {
   const std::size_t skipped = reinterpret_cast<std::uintptr_t>(values) % sizeof(Cell);
-  const bool loads_are_whole = form.arithmetic.size < sizeof(Cell);
   auto* cells = reinterpret_cast<Cell*>(values - skipped);
   for (std::size_t left = (skipped + length + sizeof(Cell) - 1) / sizeof(Cell); left > 0;) {
     const std::size_t count = std::min(left, batch_size);
@@ -60,23 +73,18 @@ bool Update::make(const Record& form, const Gate& gate) const {
     load(cells, count, before.data());
     std::copy_n(before.begin(), count, after.begin());
     work_out(*this, form, overlap, after.data());
-    for (std::size_t index = 0; index < count; ++index) {
-      Cell& old = before[index];
-      Cell& wanted = after[index];
-      while (!loads_are_whole || old[0] != wanted[0] || old[1] != wanted[1]) {
-        const Gate::Swap swap = gate.swap(cells + index, old, wanted);
-        if (swap == Gate::Swap::done) break;
-        if (swap == Gate::Swap::shut) return false;
-        wanted = old;
-        work_out(*this, form, Overlap(*this, cells + index, 1), &wanted);
-      }
-    }
+    std::size_t swapped = 0;
+    while (swapped < count &&
+           swap_in(*this, form, gate, cells + swapped, before[swapped], after[swapped]))
+      ++swapped;
+    const std::size_t made = swapped == 0 ? 0 : Overlap(*this, cells, swapped).length;
     if (result != nullptr)
-      std::memcpy(result + overlap.in_update, overlap.within(before.data()), overlap.length);
+      std::memcpy(result + overlap.in_update, overlap.within(before.data()), made);
+    if (swapped < count) return overlap.in_update + made;
     cells += count;
     left -= count;
   }
-  return true;
+  return length;
 }
 
 }  // namespace orrery::mpi::osc

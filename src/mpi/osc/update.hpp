@@ -36,8 +36,9 @@ struct Update {
   const char* expected;  ///< For a compare-and-swap.
   char* result;          ///< Null if nothing is fetched.
 
-  /// Returns false if the gate was shut before the end.
-  [[nodiscard]] bool make(const Record& form, const Gate& gate) const;
+  /// Returns the length that it has made, which is less than all if the gate has barred it. The
+  /// owner of the values has no gate.
+  std::size_t make(const Record& form, const Gate* gate) const;
 };
 
 }  // namespace orrery::mpi::osc

@@ -7,6 +7,15 @@
 #include "mpi/told_loss.hpp"
 
 namespace orrery::mpi::osc {
+namespace {
+
+/// With its own verdict, the agent has ended that peer's writes. It starts no more of them before
+/// the peer's agent has lost this process too. A farewell or a failed operation ends none.
+bool has_ended_writes(Cause cause) {
+  return cause == Cause::closed || (pml::is_loss(cause) && cause != Cause::peer_returned);
+}
+
+}  // namespace
 
 Window::Window(Service& service, Roster roster, Neighbours neighbours,
                std::optional<Region>& region, void* base, int flavor)
@@ -62,12 +71,12 @@ bool Window::try_in_place(Lock& held, int rank, const auto& make) {
   Gate::Lane* lane = gate.enter();
   if (lane == nullptr) return false;
   held.unlock();
-  make(target->base, gate);
+  const bool is_made = make(target->base, gate);
   Gate::leave(*lane);
-  if (gate.is_open() && target->beacon.is_lit()) return true;
+  if (is_made && gate.is_open() && target->beacon.is_lit()) return true;
   held.lock();
   if (gate.is_open()) return false;
-  neighbours_.shut_out(rank);
+  if (!roster_[rank].lost) shut_out(roster_[rank].peer, Cause::peer_returned);
   lose(rank, "it has given this rank up");
   return false;
 }
@@ -90,11 +99,9 @@ bool Window::try_to_copy(const Place& target, void* buffer, bool reads) {
     has_read_[target.rank] = true;
   }
   return try_in_place(held, target.rank, [&](char* base, const Gate& gate) {
-    if (reads) {
-      std::memmove(buffer, base + at, length);
-    } else {
-      static_cast<void>(gate.copy(base + at, static_cast<char*>(buffer), length));
-    }
+    if (!reads) return gate.copy(base + at, static_cast<char*>(buffer), length);
+    std::memmove(buffer, base + at, length);
+    return true;
   });
 }
 
@@ -117,8 +124,9 @@ int Window::access(const Access& access) {
   const auto needs_records = [&] { return reads_exposure && warners_.contains(rank); };
   const Neighbour* neighbour = neighbours_.find(rank);
   if (neighbour != nullptr && !needs_records() && transfer->can_be_in_place(neighbour->base) &&
-      try_in_place(held, rank,
-                   [&](char* base, const Gate& gate) { transfer->make_in_place(base, gate); })) {
+      try_in_place(held, rank, [&](char* base, const Gate& gate) {
+        return transfer->make_in_place(base, gate);
+      })) {
     if (access.request == nullptr) return MPI_SUCCESS;
     access.request->complete();
     held.lock();
@@ -126,7 +134,7 @@ int Window::access(const Access& access) {
     return MPI_SUCCESS;
   }
   const auto await_room = [&] {
-    if (!origin_.has_room()) service_.await(held, [&] { return origin_.has_room(); });
+    if (!origin_.has_room(rank)) service_.await(held, [&] { return origin_.has_room(rank); });
   };
   await_room();
   if (!needs_records() && transfer->try_directly(origin_)) {
@@ -195,8 +203,8 @@ void Window::close(bool tell_members) {
   for (int rank = 0; rank < roster_.size(); ++rank) {
     if (tell_members && !roster_[rank].lost) {
       neighbours_.shut_out(rank);
-      roster_.tell(rank, {.kind = Kind::departure,
-                          .detail = static_cast<std::int32_t>(barrier_.count_passed())});
+      roster_.tell_why(rank, {.kind = Kind::departure,
+                              .detail = static_cast<std::int32_t>(barrier_.count_passed())});
     }
     roster_.mark_lost(rank);
     origin_.lose(rank);
@@ -213,7 +221,9 @@ void Window::take(Peer from, const Record& record, Body body) {
     case Kind::access: return target_.access(record, body, latecomers_.source_for(record));
     case Kind::answer: return origin_.take_answer(record, body);
     case Kind::lock: return target_.lock(sender, static_cast<Mode>(record.detail), record.attempt);
-    case Kind::verdict: locks_[sender].verdict = static_cast<Verdict>(record.detail); return;
+    case Kind::verdict:
+      if (locks_.contains(sender)) locks_[sender].verdict = static_cast<Verdict>(record.detail);
+      return;
     case Kind::unlock: return target_.unlock(sender);
     case Kind::post: posts_.insert(sender); return;
     case Kind::complete: return take_complete(record);
@@ -233,8 +243,11 @@ void Window::take(Peer from, const Record& record, Body body) {
     case Kind::key: return origin_.take_key(sender, body);
     case Kind::arrival: return barrier_.take_arrival(record.detail, record.attempt);
     case Kind::refusal: return barrier_.take_refusal(record.detail, record.attempt);
-    case Kind::breakdown: return barrier_.take_end(record.detail, record.attempt != 0);
+    case Kind::breakdown:
+      roster_.take_blame(body);
+      return barrier_.take_end(record.detail, record.attempt != 0);
     case Kind::departure:
+      roster_.take_blame(body);
       neighbours_.shut_out(sender);
       do_without(sender, "it has given the window up");
       return barrier_.take_end(record.detail);
@@ -242,10 +255,11 @@ void Window::take(Peer from, const Record& record, Body body) {
 }
 
 /// A stop is the agent's verdict, and so holds for every rank of the machine.
-void Window::shut_gates(Peer peer, Cause cause) const {
+void Window::shut_out(Peer peer, Cause cause) {
   const int rank = roster_.rank_of(peer);
   if (rank < 0) return;
   cause == Cause::peer_stopped ? neighbours_.shut_out_everywhere(rank) : neighbours_.shut_out(rank);
+  if (!roster_[rank].lost && !has_ended_writes(cause)) change_key();
 }
 
 void Window::change_key() {
@@ -266,6 +280,7 @@ void Window::lose(int rank, const char* reason) {
 
 void Window::do_without(int rank, const char* reason) {
   if (first_loss_.empty()) first_loss_ = "its rank " + std::to_string(rank) + " (" + reason + ")";
+  roster_.blame({.witness = roster_.own_rank(), .lost = rank});
   roster_.mark_lost(rank);
   origin_.lose(rank);
   target_.lose(rank);
@@ -275,6 +290,7 @@ void Window::do_without(int rank, const char* reason) {
 int Window::outcome(int error) {
   if (error != error_of_loss) return error;
   window_has_told_of_loss = true;
+  service_.name_losses(roster_.culprit());
   if (!std::exchange(has_explained_, true)) {
     opal_output(0, "orrery: a window has lost %s",
                 first_loss_.empty() ? "one of its ranks" : first_loss_.c_str());

@@ -60,7 +60,7 @@ class Window {
   // These are for the service, which holds its lock.
   void take(Peer from, const Record& record, Body body);
   /// After this, the peer stores nothing more into this member's part.
-  void shut_gates(Peer peer, Cause cause) const;
+  void shut_out(Peer peer, Cause cause);
   /// Ends all reads and writes of that part. The members that aren't lost ask for the new key.
   void change_key();
   /// The peer's stores must have ended, since this may hand its locks on.
@@ -82,7 +82,7 @@ class Window {
   [[nodiscard]] bool is_passive() const { return locks_all_ || !locks_.empty(); }
   /// Returns whether the access has been made with loads and stores, and has then let go of the
   /// lock. Otherwise records may follow: nothing has been changed, unless the target is lost or
-  /// dead.
+  /// dead, or `make` has returned false.
   bool try_in_place(Lock& held, int rank, const auto& make);
   void await_transfers(Lock& held, int rank);
   /// Waits for the answers, and returns the first error.
@@ -104,7 +104,8 @@ class Window {
 
   void ask_for_lock(int rank, Mode mode, std::uint16_t attempt = 0);
   Verdict try_to_lock_all(Lock& held, std::uint16_t attempt, std::optional<int>& busy);
-  Verdict await_verdict(Lock& held, int rank);
+  /// If the caller `needs_all` members, the loss of any fails this.
+  Verdict await_verdict(Lock& held, int rank, bool needs_all);
   Mark release(int rank);
   int release_all(Lock& held);
 

@@ -16,6 +16,7 @@ void WindowLock::request(int rank, Mode mode, Instant now, int attempt) {
 /// If the last overtakers had waited until now, they would not have kept the lock shared. But a
 /// wait as long as this whole hold would always have been enough.
 void WindowLock::release(int rank, Instant now) {
+  std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.rank == rank; });
   const auto holder = holders_.extract(rank);
   if (!holder || holder.mapped() >= last_overtaking_) return;
   shortfall_ = std::clamp(now - holder.mapped(), shortfall_, shortfall_ + (now - last_overtaking_));

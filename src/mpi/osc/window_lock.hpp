@@ -41,6 +41,7 @@ class WindowLock {
   };
 
   void request(int rank, Mode mode, Instant now, int attempt = 0);
+  /// Also withdraws a request that is still waiting.
   void release(int rank, Instant now);
   void lose(int rank);
 

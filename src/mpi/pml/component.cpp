@@ -4,6 +4,7 @@
 
 #include "mpi/interposition.hpp"
 #include "mpi/modex.hpp"
+#include "mpi/pml/attached_buffer.hpp"
 #include "mpi/pml/calls.hpp"
 #include "mpi/pml/creation.hpp"
 #include "mpi/pml/farewell.hpp"
@@ -45,6 +46,7 @@ int enable(bool /*enabled*/) {
         "'patcher', and a system that lets a process change its own code");
   }
   watch_reports();
+  watch_attached_buffer();
   return OMPI_SUCCESS;
 }
 

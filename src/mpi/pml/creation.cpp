@@ -13,6 +13,7 @@
 #include "mpi/io/checks.hpp"
 #include "mpi/numbers.hpp"
 #include "mpi/pml/assembly.hpp"
+#include "mpi/pml/fortran_waits.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/pml/redirection.hpp"
 
@@ -214,6 +215,7 @@ int disconnect(MPI_Comm* handle) {
     error = OMPI_ERRHANDLER_INVOKE(comm, error, name);
   }
   ompi_comm_free(handle);
+  has_freed_handle = *handle == MPI_COMM_NULL;
   return error;
 }
 

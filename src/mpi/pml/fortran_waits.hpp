@@ -12,6 +12,10 @@ struct FortranWait {
   bool has_pending = false;  ///< MPI_Testall has said that all are over, though some are not.
 };
 
+/// Set by a call that frees its object whatever the outcome. The binding would keep the handle
+/// after an error.
+inline thread_local bool has_freed_handle = false;
+
 /// `bindings` names the library, which must be loaded. Returns whether that worked.
 bool mend_fortran_waits(const char* bindings);
 

@@ -23,6 +23,7 @@ LossMessage::~LossMessage() {
 }
 
 void LossMessage::add(std::span<const Rank> ranks_in_world) {
+  const std::scoped_lock held(mutex_);
   const std::size_t before = ranks_.size();
   ranks_.insert(ranks_in_world.begin(), ranks_in_world.end());
   if (ranks_.size() == before) return;
@@ -30,6 +31,7 @@ void LossMessage::add(std::span<const Rank> ranks_in_world) {
 }
 
 void LossMessage::blame(Rank rank_in_world) {
+  const std::scoped_lock held(mutex_);
   if (!entries_.empty()) return;
   set_text("a collective has failed because of " + list_of({rank_in_world}) + " of MPI_COMM_WORLD");
 }

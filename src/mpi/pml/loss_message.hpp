@@ -4,6 +4,7 @@
 #pragma once
 
 #include <list>
+#include <mutex>
 #include <set>
 
 #include "mpi/open_mpi.hpp"
@@ -14,6 +15,7 @@
 
 namespace orrery::mpi::pml {
 
+/// Any thread may use it.
 class LossMessage {
  public:
   LossMessage() = default;
@@ -30,6 +32,7 @@ class LossMessage {
  private:
   void set_text(const std::string& text);
 
+  std::mutex mutex_;
   std::set<Rank> ranks_;
   /// Another thread may be reading an earlier one, so each text has an entry of its own.
   std::list<ompi_mpi_errcode_t> entries_;

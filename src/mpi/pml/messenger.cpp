@@ -347,9 +347,10 @@ void Messenger::note_report(MPI_Comm comm, int rank, int tag) {
   const Visit visit(*this);
   if (!communicators_.contains(comm)) return;
   take_news();
-  Communicator::of(comm)->note_report(rank, tag, *peers_);
+  Communicator& home = *Communicator::of(comm);
+  home.note_report(rank, tag, *peers_);
   ++failures_;
-  if (!Communicator::of(comm)->is_only_revoked()) has_told_of_loss_ = true;
+  if (!home.is_only_revoked() && (home.broken() || peers_->any_lost())) has_told_of_loss_ = true;
 }
 
 void Messenger::note_error() {

@@ -90,11 +90,15 @@ class Messenger {
   void note_report(MPI_Comm comm, int rank, int tag);
   /// For any call that gives the program the error of a loss.
   void note_error();
+  /// For the windows, which may see a loss first. This takes no lock.
+  [[nodiscard]] LossMessage& loss_message() { return loss_message_; }
   /// How many calls and transfers have failed for a loss or a revocation. Open MPI hides some.
   [[nodiscard]] std::uint64_t failures() const { return failures_; }
   [[nodiscard]] bool has_told_of_loss() const { return has_told_of_loss_; }
   /// Whether any transfer has ended with an error, of whatever kind.
   [[nodiscard]] bool has_failed_any() const { return has_failed_any_; }
+  /// For a window's request, which counts as well.
+  void note_failed_request() { has_failed_any_ = true; }
   /// The communicator keeps the claim until it is taken back.
   Result<Claim*> claim(MPI_Comm comm, int rank, int tag);
   Claim take_back(MPI_Comm comm, const Claim* claim);

@@ -1,19 +1,11 @@
 #include "mpi/pml/payload.hpp"
 
-#include <ompi/mca/pml/base/pml_base_bsend.h>
-
 #include <algorithm>
-#include <atomic>
 #include <cstdlib>
 
 #include "mpi/coll/block.hpp"
 
 namespace orrery::mpi::pml {
-namespace {
-
-std::atomic<std::size_t> copies_in_attached_buffer = 0;
-
-}  // namespace
 
 Payload::Payload(const void* buffer, std::size_t count, MPI_Datatype type)
     : buffer_(const_cast<void*>(buffer)),
@@ -42,15 +34,11 @@ std::optional<Bytes> Payload::stage() {
   return Bytes{copy_, length_};
 }
 
-/// A program may know that an earlier message has been received before this rank has heard so. It
-/// must not be refused the room that the message still takes.
 std::optional<Bytes> Payload::stage_in_attached_buffer() {
-  const bool shared = copies_in_attached_buffer++ > 0;
-  copy_ = mca_pml_base_bsend_request_alloc_buf(length_);
-  attached_ = copy_ != nullptr;
-  if (attached_) return Bytes{copy_, length_};
-  --copies_in_attached_buffer;
-  return shared ? stage() : std::nullopt;
+  room_ = take_room(length_);
+  copy_ = room_.start;
+  if (copy_ == nullptr) return std::nullopt;
+  return Bytes{copy_, length_};
 }
 
 void Payload::pack() const {
@@ -63,9 +51,8 @@ void Payload::unpack(std::size_t length) const {
 
 void Payload::unstage() {
   void* copy = std::exchange(copy_, nullptr);
-  if (!std::exchange(attached_, false)) return std::free(copy);
-  mca_pml_base_bsend_request_free(copy);
-  --copies_in_attached_buffer;
+  if (room_.start == nullptr) return std::free(copy);
+  give_back(std::exchange(room_, {}), length_);
 }
 
 }  // namespace orrery::mpi::pml

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "mpi/open_mpi.hpp"
+#include "mpi/pml/attached_buffer.hpp"
 #include "orrery/orrery.hpp"
 
 namespace orrery::mpi::pml {
@@ -38,7 +39,7 @@ class Payload {
   MPI_Datatype type_;
   std::size_t length_;
   void* copy_ = nullptr;
-  bool attached_ = false;
+  Room room_;  ///< That of the copy, if it is a buffered send's.
 };
 
 }  // namespace orrery::mpi::pml

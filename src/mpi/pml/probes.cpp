@@ -53,6 +53,13 @@ Result<Completion> take(const Probe& probe) {
   });
 }
 
+/// After a loss, a survivor leaves without waiting for the others. That is no failure of a probe
+/// which doesn't wait, on a communicator that has lost nobody.
+bool finds_nothing(Cause cause, const Probe& probe, bool waits) {
+  if (cause == Cause::peer_left) return !waits && !Communicator::of(probe.comm)->broken();
+  return cause == Cause::no_message || cause == Cause::try_again;
+}
+
 int look(const Probe& probe, Request* standing, int* found) {
   *found = 0;
   if (probe.message != nullptr) *probe.message = MPI_MESSAGE_NULL;
@@ -66,8 +73,7 @@ int look(const Probe& probe, Request* standing, int* found) {
     if (probe.status != MPI_STATUS_IGNORE) describe(*probe.status, *message);
     return OMPI_SUCCESS;
   }
-  if (const Cause cause = message.error().cause;
-      cause == Cause::no_message || cause == Cause::try_again) {
+  if (finds_nothing(message.error().cause, probe, standing != nullptr)) {
     opal_progress();
     return OMPI_SUCCESS;
   }

@@ -15,6 +15,7 @@
 
 #include "mpi/exports.hpp"
 #include "mpi/hook/numbering.hpp"
+#include "mpi/pml/messenger.hpp"
 #include "mpi/pml/redirection.hpp"
 
 namespace orrery::mpi::pml {
@@ -176,7 +177,69 @@ int pass_round(std::span<const Arc> arcs, std::int64_t first, std::int64_t total
   return OMPI_SUCCESS;
 }
 
-/// A graph that is not sparse would link the machines anyway, once it is used.
+/// An arc on its way to one of its ends. It travels as six MPI_INT.
+struct Parcel {
+  Arc arc;
+  int namer = 0;
+  int end = 0;
+  int is_inward = 0;
+};
+
+/// Sends to the member that is `distance` on, and receives from the one as far back. Over Orrery,
+/// this all-to-all makes no message of an empty block.
+int shift(std::span<const int> out, std::span<int> in, int distance, MPI_Comm comm) {
+  const int size = ompi_comm_size(comm);
+  const std::vector<int> starts(size);
+  const std::vector<MPI_Datatype> types(size, MPI_INT);
+  std::vector<int> out_counts(size);
+  std::vector<int> in_counts(size);
+  out_counts[(ompi_comm_rank(comm) + distance) % size] = static_cast<int>(out.size());
+  in_counts[(ompi_comm_rank(comm) + size - distance) % size] = static_cast<int>(in.size());
+  return comm->c_coll->coll_alltoallw(out.data(), out_counts.data(), starts.data(), types.data(),
+                                      in.data(), in_counts.data(), starts.data(), types.data(),
+                                      comm, comm->c_coll->coll_alltoallw_module);
+}
+
+std::span<int> as_integers(std::span<Parcel> parcels) {
+  return {reinterpret_cast<int*>(parcels.data()), parcels.size_bytes() / sizeof(int)};
+}
+
+/// Each arc goes to its ends by steps of powers of two. Those of one namer for one end take the
+/// same way, and so keep their order.
+int route(std::span<const Arc> arcs, MPI_Comm comm, Neighbours& in, Neighbours& out) {
+  const int size = ompi_comm_size(comm);
+  const int rank = ompi_comm_rank(comm);
+  std::vector<Parcel> held;
+  for (const Arc& arc : arcs) {
+    held.push_back({arc, rank, arc.destination, 1});
+    held.push_back({arc, rank, arc.source, 0});
+  }
+  for (int distance = 1; distance < size; distance *= 2) {
+    const auto gone = std::ranges::stable_partition(held, [&](const Parcel& parcel) {
+      return ((parcel.end + size - rank) % size & distance) == 0;
+    });
+    std::vector<Parcel> leaving(gone.begin(), gone.end());
+    const std::size_t staying = held.size() - leaving.size();
+    const int count = static_cast<int>(leaving.size());
+    int arriving = 0;
+    if (const int error = shift({&count, 1}, {&arriving, 1}, distance, comm)) return error;
+    held.resize(staying + arriving);
+    if (const int error = shift(as_integers(leaving), as_integers(std::span(held).subspan(staying)),
+                                distance, comm))
+      return error;
+  }
+  std::ranges::stable_sort(held, {}, &Parcel::namer);
+  for (const Parcel& parcel : held) {
+    if (parcel.is_inward != 0) {
+      in.add({parcel.arc.source, parcel.arc.weight});
+    } else {
+      out.add({parcel.arc.destination, parcel.arc.weight});
+    }
+  }
+  return OMPI_SUCCESS;
+}
+
+/// On Open MPI's own transports, each step of a route would be a message to every member.
 int find_neighbours(std::span<const Arc> arcs, MPI_Comm comm, Neighbours& in, Neighbours& out) {
   constexpr int few_members = 64;
   constexpr std::int64_t sparse_degree = 128;
@@ -190,7 +253,8 @@ int find_neighbours(std::span<const Arc> arcs, MPI_Comm comm, Neighbours& in, Ne
     return std::accumulate(counts.begin(), counts.begin() + rank, std::int64_t{0});
   };
   const std::int64_t total = sum_before(ompi_comm_size(comm));
-  if (total > sparse_degree * std::ssize(counts)) return hand_out(arcs, comm, in, out);
+  if (total > sparse_degree * std::ssize(counts))
+    return (Messenger::instance != nullptr ? route : hand_out)(arcs, comm, in, out);
   return pass_round(arcs, sum_before(ompi_comm_rank(comm)), total, comm, in, out);
 }
 

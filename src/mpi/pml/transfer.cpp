@@ -214,6 +214,10 @@ bool Transfer::settle() {
   const bool dropped = cause == Cause::cancelled && !cancelling_;
   req_status.MPI_ERROR = dropped ? error_of_loss : error_for(cause);
   req_status._cancelled = cause == Cause::cancelled && !dropped ? 1 : 0;
+  // The answer to a send that was received comes ahead of the news of its receiver's leave.
+  rejected_ = cause == Cause::peer_left && names_a_rank(call_.peer, call_.tag) &&
+              (sending() || outcome.error().matched.peer == no_rank);
+  if (cancelling_) cancel_if_rejected();
   if (sending() || (!outcome && cause != Cause::truncated)) return true;
   const Completion& message = outcome ? *outcome : outcome.error().matched;
   if (is_stamped(call_.tag) && ((message.immediate ^ serial_) & stamp_mask) != 0) {
@@ -232,9 +236,9 @@ void Transfer::take_rejection(int error) {
   if (cancelling_) cancel_if_rejected();
 }
 
-/// A loss counts as reported by then, so it must be.
+/// Its error counts as the report of a loss only once the program has been given it.
 void Transfer::cancel_if_rejected() {
-  if (!rejected_ || failed_for_loss()) return;
+  if (!rejected_) return;
   req_status.MPI_ERROR = MPI_SUCCESS;
   req_status._cancelled = 1;
 }

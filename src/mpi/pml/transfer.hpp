@@ -116,7 +116,8 @@ class Transfer : public ompi_request_t {
   void abandon(int error);
   /// Ends a send whose message was dropped at the other end. Only a synchronous one gets the error.
   void take_rejection(int error);
-  /// Such a send can be cancelled even after its end.
+  /// Such a send can be cancelled even after its end. So can a send or receive that has found no
+  /// match because its rank has left, which after a loss a survivor does without waiting.
   void cancel_if_rejected();
   [[nodiscard]] bool failed_for_loss() const { return req_status.MPI_ERROR == error_of_loss; }
   /// Whether it is a step of a collective, and has failed for a reason that other members don't

@@ -9,8 +9,10 @@
 #include <algorithm>
 #include <numeric>
 #include <span>
+#include <thread>
 #include <utility>
 
+#include "mpi/exports.hpp"
 #include "mpi/pml/await_success.hpp"
 #include "mpi/pml/fortran_waits.hpp"
 #include "mpi/pml/redirection.hpp"
@@ -47,6 +49,7 @@ int wait(MPI_Request* request, MPI_Status* status) {
 
 /// Returns once any of them is over, or once it is better to let Open MPI poll.
 void wait_in_library(std::span<MPI_Request> requests) {
+  if (Messenger::instance == nullptr) return;
   for (Waiter waiter; !Messenger::instance->must_poll();) {
     std::optional<Waiter::Source> source;
     for (MPI_Request request : requests) {
@@ -59,9 +62,25 @@ void wait_in_library(std::span<MPI_Request> requests) {
   }
 }
 
+/// Returns the first that is over, or null if none is active. Open MPI would give each a pointer
+/// into this thread's stack, and return while another thread that ends a second one still uses it.
+MPI_Request* poll_beside_threads(std::span<MPI_Request> requests) {
+  while (std::ranges::any_of(requests, is_active)) {
+    if (const auto over = std::ranges::find_if(requests, is_over); over != requests.end())
+      return &*over;
+    opal_progress();
+    if (std::ranges::none_of(requests, is_over)) std::this_thread::yield();
+  }
+  return nullptr;
+}
+
 int wait_for_one(std::size_t count, MPI_Request* requests, int* index, MPI_Status* status) {
   wait_in_library({requests, count});
-  return own.req_wait_any(count, requests, index, status);
+  MPI_Request* over = opal_using_threads() ? poll_beside_threads({requests, count}) : nullptr;
+  if (over == nullptr) return own.req_wait_any(count, requests, index, status);
+  const int error = own.req_wait_any(1, over, index, status);
+  *index = static_cast<int>(over - requests);
+  return error;
 }
 
 int note_some(int error, const int* how_many, const int* indices) {
@@ -78,6 +97,8 @@ int test_some(std::size_t count, MPI_Request* requests, int* how_many, int* indi
 int wait_for_some(std::size_t count, MPI_Request* requests, int* how_many, int* indices,
                   MPI_Status* statuses) {
   wait_in_library({requests, count});
+  if (opal_using_threads() && poll_beside_threads({requests, count}) != nullptr)
+    return test_some(count, requests, how_many, indices, statuses);
   return note_some(own.req_wait_some(count, requests, how_many, indices, statuses), how_many,
                    indices);
 }
@@ -103,7 +124,9 @@ int wait_all(std::size_t count, MPI_Request* requests, MPI_Status* statuses) {
   Waiter waiter;
   const auto wait = [&](MPI_Request first) {
     // It takes many turns to find a failure among many requests, so those must then be short.
-    Messenger::instance->has_failed_any() ? opal_progress() : waiter.wait_for(first);
+    Messenger::instance == nullptr || Messenger::instance->has_failed_any()
+        ? opal_progress()
+        : waiter.wait_for(first);
   };
   if (!await_success(std::span(requests, count), standing_of, wait))
     return give_outcomes(count, requests, statuses);
@@ -209,7 +232,38 @@ int get_status(MPI_Request request, int* over, MPI_Status* status) {
   return report_and_keep(request, call);
 }
 
+bool is_of_window(MPI_Request request) {
+  return request != nullptr && request->req_type == OMPI_REQUEST_WIN;
+}
+
+/// With threads, Open MPI's own waits for several requests may hang or crash once one has failed.
+template <auto entry, auto mended, typename... Rest>
+int wait_with_care(std::size_t count, MPI_Request* requests, Rest... rest) {
+  const auto is_risky = [](MPI_Request request) {
+    return is_of_window(request) || standing_of(request) == Standing::failed;
+  };
+  const bool needs_care = opal_using_threads() && std::any_of(requests, requests + count, is_risky);
+  if (needs_care) return mended(count, requests, rest...);
+  const int error = (own.*entry)(count, requests, rest...);
+  // What an earlier wait has noted may never have been reported.
+  if (error != OMPI_SUCCESS) note_given_outcomes({});
+  return error;
+}
+
+constexpr auto get_status_with_care = [](auto original, MPI_Request request, int* over,
+                                         MPI_Status* status) {
+  return (is_of_window(request) ? get_status : original)(request, over, status);
+};
+
 }  // namespace
+
+bool mend_waits_on_own_transports() {
+  own = ompi_request_functions;
+  ompi_request_wait_any = wait_with_care<&ompi_request_fns_t::req_wait_any, wait_for_one>;
+  ompi_request_wait_some = wait_with_care<&ompi_request_fns_t::req_wait_some, wait_for_some>;
+  ompi_request_wait_all = wait_with_care<&ompi_request_fns_t::req_wait_all, wait_all>;
+  return wrap_exports({ORRERY_WRAPPER(PMPI_Request_get_status, get_status_with_care)});
+}
 
 bool take_over_waits() {
   own = ompi_request_functions;

@@ -14,4 +14,7 @@ namespace orrery::mpi::pml {
 bool take_over_waits();
 void give_back_waits();
 
+/// There only a window's requests fail for a loss. Returns whether that worked.
+bool mend_waits_on_own_transports();
+
 }  // namespace orrery::mpi::pml

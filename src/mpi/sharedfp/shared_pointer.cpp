@@ -3,15 +3,19 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
 #include <climits>
 #include <cstdlib>
 #include <filesystem>
+#include <limits>
 #include <utility>
+#include <vector>
 
 #include "mpi/io/file_lock.hpp"
+#include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::sharedfp {
 namespace {
@@ -23,14 +27,38 @@ constexpr std::string_view pattern = "/.orrery-pointer-XXXXXX";
 
 constexpr off_t place_of_roots_sign = length + 1;
 
-/// Each member that has the side file open shares a lock on the byte after those that a change
-/// locks.
-short sign(int descriptor, int command, short type, off_t place = length) {
+/// Each member that has the side file open locks a byte of its own from here on, by its rank in the
+/// world. No other lock lies so far out.
+constexpr off_t first_sign = std::numeric_limits<off_t>::max() - (off_t{1} << 32);
+
+off_t own_sign() {
+  return first_sign + ompi_comm_rank(&ompi_mpi_comm_world.comm);
+}
+
+short sign(int descriptor, int command, short type, off_t place, off_t bytes = 1) {
   struct flock request {};
   request.l_type = type;
   request.l_start = place;
-  request.l_len = 1;
+  request.l_len = bytes;
   return ::fcntl(descriptor, command, &request) == 0 ? request.l_type : short{F_UNLCK};
+}
+
+/// A rank's death may be known before the system has released its locks.
+bool is_used_by_others(int descriptor) {
+  const auto is_signed = [&](off_t from, off_t end) {
+    return from < end &&
+           sign(descriptor, F_OFD_GETLK, F_WRLCK, first_sign + from, end - from) != F_UNLCK;
+  };
+  pml::Messenger* messenger = pml::Messenger::instance;
+  std::vector<Rank> lost = messenger != nullptr ? messenger->lost_ranks() : std::vector<Rank>();
+  std::ranges::sort(lost);
+  off_t from = 0;
+  for (const Rank rank : lost) {
+    if (!messenger->has_died(rank)) continue;
+    if (is_signed(from, rank.value)) return true;
+    from = rank.value + 1;
+  }
+  return is_signed(from, INT_MAX);
 }
 
 /// The program may have renamed the folder since. The system says nothing where /proc is missing.
@@ -155,7 +183,7 @@ void SharedPointer::create(std::string& path) {
 void SharedPointer::adopt(int descriptor, const std::string& path) {
   descriptor_ = descriptor;
   path_ = path;
-  if (exists()) sign(descriptor_, F_OFD_SETLK, F_RDLCK);
+  if (exists()) sign(descriptor_, F_OFD_SETLK, F_RDLCK, own_sign());
 }
 
 bool SharedPointer::map() {
@@ -179,12 +207,17 @@ void SharedPointer::unmap() {
 bool SharedPointer::close() {
   if (mapping_ != nullptr) unmap();
   if (!exists()) return true;
-  sign(descriptor_, F_OFD_SETLK, F_UNLCK);
-  const bool is_last = sign(descriptor_, F_OFD_GETLK, F_WRLCK) == F_UNLCK;
+  sign(descriptor_, F_OFD_SETLK, F_UNLCK, own_sign());
+  const bool is_last = !is_used_by_others(descriptor_);
   const std::string present_path = present_path_of(descriptor_);
   ::close(std::exchange(descriptor_, -1));
   if (is_last && ::unlink(path_.c_str()) != 0) ::unlink(present_path.c_str());
   return is_last;
+}
+
+bool SharedPointer::close_again() {
+  descriptor_ = ::open(path_.c_str(), O_RDWR | O_CLOEXEC);
+  return exists() && close();
 }
 
 Position SharedPointer::change_in_side_file(std::size_t place, const auto& change) {

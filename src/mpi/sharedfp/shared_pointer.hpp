@@ -61,6 +61,8 @@ class SharedPointer {
 
   /// Returns false if the members are on several machines, and another still has it open.
   bool close();
+  /// After a `close` that has returned false, for a member that has heard of a loss since.
+  bool close_again();
 
  private:
   struct Content {

@@ -1,4 +1,5 @@
 // Endpoints, jobs and regions: thin handles on a Session.
+#include "rank/api/sibling.hpp"
 #include "rank/collective/group_state.hpp"
 #include "rank/memory/page_check.hpp"
 #include "wire/address_marks.hpp"
@@ -57,6 +58,17 @@ Result<Endpoint> Endpoint::open() {
       rank::within_memory(Operation::join, [] { return Session::open(bootstrap::place_endpoint); });
   if (!session) return tl::unexpected(session.error());
   return Endpoint(std::move(*session));
+}
+
+Result<Endpoint> rank::open_beside(const Job& job) {
+  struct Sibling : Endpoint {
+    explicit Sibling(std::shared_ptr<Session> session) : Endpoint(std::move(session)) {}
+  };
+  const Group world = job.world();
+  const Session& first = Handles::group_state(world).session();
+  auto session = within_memory(Operation::join, [&] { return first.open_sibling(); });
+  if (!session) return tl::unexpected(session.error());
+  return Sibling(std::move(*session));
 }
 
 Endpoint::Endpoint(std::shared_ptr<Session> session) : session_(std::move(session)) {}

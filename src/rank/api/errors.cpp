@@ -61,7 +61,7 @@ const char* preposition(Operation operation) {
 
 }  // namespace
 
-std::string Error::message() const {
+std::string Error::message() const try {
   std::string text = name(operation);
   if (peer == any_source) {
     text += fmt::format(" {} any rank", preposition(operation));
@@ -74,6 +74,10 @@ std::string Error::message() const {
   if (cause == Cause::truncated) text += fmt::format(" (it has {} bytes)", matched.length);
   if (!detail.empty()) text += fmt::format(": {}", detail);
   return text;
+} catch (const std::bad_alloc&) {
+  // Most names are short enough for a string to hold them without allocating.
+  std::string word = rank::detail_of(name(cause));
+  return word.empty() ? rank::detail_of(rank::out_of_memory.detail) : std::move(word);
 }
 
 const char* name(Cause cause) {

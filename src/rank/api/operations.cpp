@@ -129,9 +129,9 @@ Request GroupState::receive_step(Rank from, TagFilter filter, ByteSpan buffer) {
                                           .buffer = extent_of(buffer)});
 }
 
-RequestState& GroupState::probe_for_step(Rank from, TagFilter filter) {
+RequestState& GroupState::probe_for_step(Rank from, TagFilter filter, wire::ReceiveMode mode) {
   return session_->post(intent_in(collective_context(), Operation::probe, from),
-                        wire::ReceiveCommand{.mode = wire::ReceiveMode::peek,
+                        wire::ReceiveCommand{.mode = mode,
                                              .context = collective_context(),
                                              .tag = filter.tag,
                                              .ignore = filter.ignore});

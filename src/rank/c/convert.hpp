@@ -123,8 +123,7 @@ inline orrery_cause report(const Error& failure, orrery_error* error) {
             .cause = cause,
             .peer = failure.peer.value,
             .matched = to_c(failure.matched)};
-  const auto message = within_memory({}, [&] { return Result<std::string>(failure.message()); });
-  (message ? *message : message.error().detail).copy(error->message, sizeof(error->message) - 1);
+  failure.message().copy(error->message, sizeof(error->message) - 1);
   return cause;
 }
 

@@ -1,5 +1,7 @@
 #include "rank/collective/failure_handler.hpp"
 
+#include "wire/farewell.hpp"
+
 namespace orrery::rank {
 namespace {
 
@@ -15,6 +17,13 @@ bool is_about_peer(Cause cause) {
 
 bool has_found_closed(const RequestState* question) {
   return question != nullptr && question->finished() && question->cause == Cause::group_broken;
+}
+
+wire::GroupSize size_of(const GroupState& group) {
+  const std::size_t size = group.topology().size();
+  if (size <= collective::Topology::small_group) return wire::GroupSize::small;
+  return size == group.session().job().ranks.size() ? wire::GroupSize::large
+                                                    : wire::GroupSize::large_part;
 }
 
 }  // namespace
@@ -131,8 +140,7 @@ void FailureHandler::lose_partner(const Error& error) {
   partner_ = error.peer;
   group_.consult_log();
   if (group_.broken()) return notice_breakage();
-  if (!found_memory_for([&] { describe("{}", error.message()); }))
-    describe("{}", name(error.cause));
+  describe("{}", error.message());
   if (error.cause != Cause::peer_left) return conclude(Cause::group_broken, partner_);
   at_self_.reset(&group_.try_context(group_.collective_context(), group_.self()));
   at_other_.reset(&group_.ask_for_last_word(group_.collective_context(), partner_));
@@ -230,9 +238,10 @@ void close_collectives(GroupState& group) {
   const std::uint64_t blame = group.blame_to_pass_on();
   group.session().close_context(group.collective_context(), blame);
   if (!group.has_topology() || std::exchange(history.bade_farewell, true)) return;
+  const std::uint64_t value = wire::farewell_of(blame, size_of(group));
   found_memory_for([&] {
     for (const int neighbour : group.topology().neighbours())
-      group.close_context(group.collective_context(), Rank{neighbour}, blame);
+      group.close_context(group.collective_context(), Rank{neighbour}, value);
   });
 }
 

@@ -2,10 +2,11 @@
 //
 // No member may be left waiting, though a loss need not be known to all, and the others may be in
 // a later collective than the one that failed here. So a member that fails bids farewell to its
-// neighbours, by closing the collectives' context at their agents. A farewell can't reach a member
-// that is lost, or has yet to start. So the member closes its own context for good, and whoever has
-// waited a while for it asks its agent, again and again. That member may have missed the farewells
-// too, so a long wait also asks the others in turn.
+// neighbours, by closing the collectives' context at their agents. In a large group, they pass it
+// on even if they are in no collective. A farewell can't reach a member that is lost, or has yet to
+// start. So the member closes its own context for good, and whoever has waited a while for it asks
+// its agent, again and again. That member may have missed the farewells too, so a long wait also
+// asks the others in turn.
 //
 //     watching ─┬─> awaiting_farewell ───┬─> weighing ─> failed
 //               ├─> asking_about_leaver ─┤                 ^

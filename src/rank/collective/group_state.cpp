@@ -2,6 +2,7 @@
 #include "rank/collective/group_state.hpp"
 
 #include "rank/collective/failure_handler.hpp"
+#include "rank/collective/farewell_relay.hpp"
 
 #include <algorithm>
 
@@ -209,6 +210,7 @@ void GroupState::enroll_in_own_context() {
   if (members_.contexts[context_]++ == 0) tell_agent(wire::Enrolment::enroll, context_, 0);
   enrolled_ = true;
   session_->enrolled().members.merge(entry);
+  if (needs_relays(members_)) session_->pass_on_earlier_farewell(collective_context());
   look_for_losses();
 }
 
@@ -297,7 +299,7 @@ Rank GroupState::member_with(wire::Digest digest) const {
 }
 
 wire::Blame GroupState::blame_in(std::uint64_t value, Rank closed_at) {
-  if (const auto blame = wire::Blame::unpack(value)) return *blame;
+  if (const auto blame = wire::blame_of_farewell(value)) return *blame;
   const Session::Lock held = session_->lock();
   return {digest_of_member({static_cast<std::int32_t>(value)}), digest_of_member(closed_at)};
 }
@@ -424,10 +426,7 @@ std::vector<Whereabouts> GroupState::whereabouts_of_members() {
 }
 
 Whereabouts GroupState::whereabouts_of_member(Rank rank) const {
-  if (members_.by_address())
-    return whereabouts_of(std::bit_cast<wire::EndpointAddress>(members_.addresses[rank.value]));
-  const wire::PeerId peer = members_.table.peer_of(rank);
-  return {session_->job().machines.front().job, peer};
+  return whereabouts_of(members_, session_->job().machines.front().job, rank);
 }
 
 Rank GroupState::lost_member() const {

@@ -87,7 +87,8 @@ class GroupState {
   /// These three are for a collective, which has checked its arguments.
   Request send_step(Rank to, wire::SendCommand command, ByteView data, bool may_go_on_alone);
   Request receive_step(Rank from, TagFilter filter, ByteSpan buffer);
-  RequestState& probe_for_step(Rank from, TagFilter filter);
+  RequestState& probe_for_step(Rank from, TagFilter filter,
+                               wire::ReceiveMode mode = wire::ReceiveMode::peek);
 
   /// Nobody waits for it, or hears if it fails.
   void close_context(Context context, Rank at, std::uint64_t value);

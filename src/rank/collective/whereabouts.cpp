@@ -1,5 +1,6 @@
 #include "rank/collective/whereabouts.hpp"
 
+#include <bit>
 #include <map>
 
 #include "wire/address_marks.hpp"
@@ -12,6 +13,12 @@ Whereabouts whereabouts_of(const wire::EndpointAddress& address) {
   if (!wire::is_further(address)) return {address.agent.job, place};
   return {address.agent.job, place, wire::first_of_tenure(address.generation),
           address.agent.seated_at};
+}
+
+Whereabouts whereabouts_of(const Members& members, std::uint64_t job, Rank rank) {
+  if (members.by_address())
+    return whereabouts_of(std::bit_cast<wire::EndpointAddress>(members.addresses[rank.value]));
+  return {job, members.table.peer_of(rank)};
 }
 
 std::vector<int> machines_of(std::span<const Whereabouts> members) {

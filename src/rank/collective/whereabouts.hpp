@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "rank/session/members.hpp"
 #include "wire/identity.hpp"
 
 namespace orrery::rank {
@@ -18,6 +19,8 @@ struct Whereabouts {
 };
 
 Whereabouts whereabouts_of(const wire::EndpointAddress& address);
+/// `job` is this endpoint's.
+Whereabouts whereabouts_of(const Members& members, std::uint64_t job, Rank rank);
 
 /// Each member's machine, numbered from 0 in the order in which they first appear.
 std::vector<int> machines_of(std::span<const Whereabouts> members);

@@ -26,7 +26,7 @@ bool copy_each_block(ByteView packed, Copy copy) {
   if (packed.empty()) return true;
   const auto binding = find_binding(range_of(packed));
   if (!binding) return false;
-  guard_watch.note_buffer(bytes_at(binding->hull()).data());
+  guard_watch.note_buffer();
   const std::uint64_t ahead = prefetch_distance(binding->layout->shape());
   return binding->walk(range_of(packed), [copy, ahead](ByteSpan block) mutable {
     for (std::size_t done = 0; ahead != 0 && done < block.size(); done += cache_line_bytes)
@@ -51,7 +51,7 @@ bool unpack(const std::byte* packed, ByteView source) {
 
 bool touch_blocks(ByteView packed, Use use) {
   if (packed.empty()) return true;
-  guard_watch.note_buffer(packed.data());
+  guard_watch.note_buffer();
   return for_each_block(range_of(packed), [use, touched = UINT64_MAX](ByteView block) mutable {
     const std::uint64_t first = address_of(block.data()) / page_bytes;
     const std::uint64_t last = (address_of(block.data()) + block.size() - 1) / page_bytes;

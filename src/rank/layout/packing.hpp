@@ -24,7 +24,7 @@ ByteView hull_of(ByteView packed);
   if (is_packed(source.data())) [[unlikely]] {
     return pack(target, source);
   }
-  guard_watch.note_buffer(source.data());
+  guard_watch.note_buffer();
   return guarded_copy(target, source);
 }
 
@@ -33,7 +33,7 @@ ByteView hull_of(ByteView packed);
   if (is_packed(target)) [[unlikely]] {
     return unpack(target, source);
   }
-  guard_watch.note_buffer(target);
+  guard_watch.note_buffer();
   return guarded_copy(target, source);
 }
 

@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <unistd.h>
 #include <valgrind/memcheck.h>
 
 #include <algorithm>
 
 #include "base/settings.hpp"
+#include "ipc/heir_mark.hpp"
 #include "rank/api/errors.hpp"
 
 namespace orrery::rank {
@@ -47,7 +49,12 @@ void show_to_valgrind(ByteSpan memory) {
 /// half of the address space to the program.
 Outcome<std::unique_ptr<Arena>> create_arena(std::uint64_t length) {
   for (length = std::min(length, address_space_limit() / 2);; length /= 2) {
-    auto file = create_shared_memory("orrery-arena", round_up(length, page_bytes));
+    const auto create = [&](std::uint64_t for_mark) {
+      return create_shared_memory("orrery-arena", round_up(length, page_bytes) + for_mark);
+    };
+    // A limit may allow just this length, and the mark's page then comes out of it.
+    auto file = create(page_bytes);
+    if (!file && length > page_bytes) file = create(0);
     auto mapping = file.and_then(Mapping::reserve_for);
     if (mapping) return std::make_unique<Arena>(std::move(*file), std::move(*mapping));
     if (length <= mebibyte) return tl::unexpected(mapping.error());
@@ -62,6 +69,9 @@ Result<Arena*> Arena::of_this_process(Operation operation) {
   occupy_closed_streams();
   const auto settings = Settings::from_environment();
   if (!settings) return error(operation, Cause::bad_setting, settings.error());
+  // Any older arena was marked by the process that replaced it with this one.
+  if (const auto marked = known != nullptr ? known->mark_as_inherited() : Outcome<>{}; !marked)
+    return error(operation, Cause::system, marked.error());
   auto made = create_arena(settings->allocator_bytes);
   if (!made) return error(operation, Cause::system, made.error());
   return current_arena.compare_exchange_strong(known, made->get()) ? made->release() : known;
@@ -70,6 +80,16 @@ Result<Arena*> Arena::of_this_process(Operation operation) {
 Arena::Arena(Descriptor file, Mapping mapping)
     : file_(std::move(file)), mapping_(std::move(mapping)), ranges_(bytes().size()) {
   hide_from_valgrind(bytes());
+}
+
+/// The child may have closed the file, so this goes through the mapping.
+Outcome<> Arena::mark_as_inherited() {
+  const ByteSpan all = mapping_.bytes();
+  const ByteSpan page = all.last((all.size() - 1) % ::getpagesize() + 1);
+  if (::mprotect(page.data(), page.size(), PROT_READ | PROT_WRITE) != 0)
+    return system_failure("mark the memory that this process shares with its parent");
+  ipc::heir_mark_in(page).store(1);
+  return {};
 }
 
 ByteSpan Arena::take(std::size_t length) {

@@ -17,10 +17,13 @@ class Arena {
   /// Made on first use, and never destroyed. A forked child gets one of its own.
   static Result<Arena*> of_this_process(Operation operation);
 
+  /// The file's last page is not handed out, as it holds the mark of ipc/heir_mark.hpp.
   Arena(Descriptor file, Mapping mapping);
 
   [[nodiscard]] const Descriptor& file() const { return file_; }
-  [[nodiscard]] ByteSpan bytes() const { return mapping_.bytes(); }
+  [[nodiscard]] ByteSpan bytes() const {
+    return mapping_.bytes().first(mapping_.bytes().size() - page_bytes);
+  }
 
   /// Aligned to a page if it is that long, and else to a cache line. Empty if there is no room.
   ByteSpan take(std::size_t length);
@@ -32,6 +35,7 @@ class Arena {
   void reclaim();
 
  private:
+  [[nodiscard]] Outcome<> mark_as_inherited();
   [[nodiscard]] bool open_up_to(std::uint64_t end);
   void clear(ByteSpan memory);
   void clear_and_free(ByteSpan memory);

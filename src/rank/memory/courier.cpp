@@ -71,7 +71,7 @@ std::int64_t Courier::perform() {
   }
   if (kind == Errand::Kind::lend) {
     // The program may since have put a filter on all threads, which may kill for this call.
-    if (!had_filter_ && ipc::has_call_filter()) return -1;
+    if (filters_.has_new_filter()) return -1;
     return ::syscall(SYS_vmsplice, outward_.get(), blocks, count, SPLICE_F_NONBLOCK);
   }
   return ::syscall(SYS_readv, inward_.get(), blocks, count);

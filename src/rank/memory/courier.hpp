@@ -37,7 +37,7 @@ class Courier {
   ipc::Errand& errand_;
   Descriptor outward_;
   Descriptor inward_;
-  const bool had_filter_ = ipc::has_call_filter();  ///< If so, it is known to allow `vmsplice`.
+  ipc::FilterWatch filters_;  ///< Those that there are at the start are known to allow `vmsplice`.
   std::atomic<bool> stopping_ = false;
   std::atomic<std::uint64_t> summing_at_ = 0;  ///< Where the sum under way starts, or 0.
   /// The packed addresses that it is copying from and to, or 0.

@@ -261,7 +261,7 @@ bool is_guard_in_action() {
 }
 
 bool guarded_read(ByteView bytes, const std::function<void()>& read) {
-  guard_watch.note_buffer(bytes.data());
+  guard_watch.note_buffer();
   if (!guard_watch.allows(bytes, Use::read)) return false;
   Reading own{bytes};
   if (sigsetjmp(own.escape, 0) != 0) {

@@ -1,4 +1,4 @@
-// Access to an application's buffer that fails instead of crashing, and makes no system call.
+// Access to an application's buffer that fails instead of crashing.
 //
 // It works as a kernel's exception table does. The accesses are a few assembly routines, and a
 // handler for SIGSEGV and SIGBUS makes a routine that has faulted return false. Every other signal

@@ -37,7 +37,7 @@ bool is_mapped(const ipc::MemoryMap& map, ByteView bytes, Use use) {
   }
   if (!is_plausible(bytes)) return false;
   if (const auto answer = map.ask(extent_of(bytes), use)) return *answer;
-  guard_watch.note_buffer(bytes.data());
+  guard_watch.note_buffer();
   if (bytes.size() <= locking_limit) return guarded_touch(bytes, use);
   if (const auto answer = touch_each_mapping(bytes, use)) return *answer;
   if (const auto answer = map.look_up(extent_of(bytes), use)) {
@@ -52,7 +52,7 @@ bool is_mapped(const ipc::MemoryMap& map, ByteView bytes, Use use) {
 bool is_backed(const ipc::MemoryMap& map, ByteView bytes, Use use) {
   if (bytes.size() <= touching_limit) return is_usable(bytes, use);
   if (!is_plausible(bytes)) return false;
-  guard_watch.note_buffer(bytes.data());
+  guard_watch.note_buffer();
   while (!bytes.empty()) {
     auto length = map.ask_for_first_mapping(extent_of(bytes), use);
     if (!length && bytes.size() > locking_limit) {

@@ -16,12 +16,12 @@ inline bool is_plausible(ByteView bytes) {
   return bytes.empty() || (start >= page_bytes && start + bytes.size() > start);
 }
 
-/// For memory that the library is about to use. It faults the pages in, with no system call.
+/// For memory that the library is about to use. It faults the pages in.
 inline bool is_usable(ByteView bytes, Use use) {
   if (is_packed(bytes.data())) [[unlikely]] {
     return touch_blocks(bytes, use);
   }
-  guard_watch.note_buffer(bytes.data());
+  guard_watch.note_buffer();
   return is_plausible(bytes) && guarded_touch(bytes, use);
 }
 

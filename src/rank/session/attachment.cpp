@@ -8,7 +8,6 @@
 #include <sys/syscall.h>
 
 #include "base/invariant.hpp"
-#include "bootstrap/environment.hpp"
 #include "ipc/call_filter.hpp"
 #include "ipc/local_socket.hpp"
 #include "ipc/memory_map.hpp"
@@ -33,9 +32,9 @@ tl::unexpected<AttachFailure> lasting(std::string reason) {
 
 /// Yama keeps one tracer for each process. MPI's transports for shared memory allow any of the
 /// user's processes, so that ranks can copy from each other, and naming the agent would undo that.
-unsigned long tracer_for(pid_t agent) {
-  const bool has_mpi_transports = ::dlsym(RTLD_DEFAULT, "PMPI_Init") != nullptr &&
-                                  bootstrap::read_variable("OMPI_MCA_btl") != "self";
+unsigned long tracer_for(pid_t agent, const bootstrap::Placement& placement) {
+  const bool has_mpi_transports =
+      ::dlsym(RTLD_DEFAULT, "PMPI_Init") != nullptr && !placement.mpi_has_only_self;
   return has_mpi_transports ? PR_SET_PTRACER_ANY : static_cast<unsigned long>(agent);
 }
 
@@ -137,7 +136,7 @@ class Attempt {
     if (challenge.wire_version != wire::version) return judge(wire::AttachRefusal::wrong_version);
     agent_process_ = challenge.agent_process;
     // This fails where there is no Yama, and then nothing needs allowing.
-    ::prctl(PR_SET_PTRACER, tracer_for(challenge.agent_process), 0, 0, 0);
+    ::prctl(PR_SET_PTRACER, tracer_for(challenge.agent_process, placement_), 0, 0, 0);
 
     const wire::AttachRequest request{
         .slot = placement_.slot,
@@ -148,7 +147,7 @@ class Attempt {
         .arena_address = reinterpret_cast<std::uintptr_t>(memory_.arena.bytes().data()),
         .pool_address = reinterpret_cast<std::uintptr_t>(memory_.send_pool.bytes().data()),
         .layout_directory = layout_directory_address(),
-        .launched_as = bootstrap::launched_rank(),
+        .launched_as = placement_.launched_as,
         .settings = options_.settings,
         .nonce = nonce_,
         .proof = placement_.secret.prove(wire::rank_purpose, {challenge.nonce})};

@@ -77,14 +77,17 @@ void PeerLog::record(PeerEvent event, bool black_hole, bool own_absence) {
   if (superseded && superseded.mapped().change == PeerChange::restarted) {
     event.change = PeerChange::restarted;
   }
-  // Only this event explains why a predecessor's messages can still be received.
-  if (superseded && superseded.mapped().cause == Cause::peer_left &&
-      event.cause != Cause::peer_left) {
+  // Only this event explains why a predecessor's messages can still be received, or tells of a
+  // loss.
+  if (superseded && (superseded.mapped().cause == Cause::peer_left
+                         ? event.cause != Cause::peer_left
+                         : peer.returned_without_loss && event.cause == Cause::peer_left)) {
     untaken_.erase(std::exchange(peer.left_at, superseded.key()));
     untaken_.insert(std::move(superseded));
   }
   (lost ? peer.lost_at : peer.returned_at) = ++now_;
   if (!lost) outage_ = now_ + 1;
+  peer.returned_without_loss = !lost && peer.standing == Standing::good;
   peer.standing = lost ? Standing::lost : Standing::returned;
   peer.serial = event.serial;
   peer.heard_at = Clock::now();

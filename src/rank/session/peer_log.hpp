@@ -94,8 +94,9 @@ class PeerLog {
     bool black_hole = false;
     bool lost_while_away = false;
     bool is_dead = false;
-    std::uint32_t serial = 0;  ///< Of the latest event.
-    Instant heard_at;          ///< The same.
+    bool returned_without_loss = false;  ///< Its latest event is a return that no loss came before.
+    std::uint32_t serial = 0;            ///< Of the latest event.
+    Instant heard_at;                    ///< The same.
     Stamp lost_at = 0;
     Stamp outage = 0;  ///< Of its latest loss.
     Stamp returned_at = 0;

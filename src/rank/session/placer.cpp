@@ -12,6 +12,7 @@ namespace orrery::rank {
 namespace {
 
 bool share_a_page(wire::Extent one, wire::Extent other) {
+  if (one.length == 0 || other.length == 0) return false;
   const auto begins_after = [](wire::Extent later, wire::Extent earlier) {
     return later.address / page_bytes > (earlier.address + earlier.length - 1) / page_bytes;
   };
@@ -47,7 +48,7 @@ bool may_have_absent_page(wire::Extent buffer) {
 }
 
 bool copy_to(std::uint64_t address, ByteView bytes) {
-  return fill_buffer(reinterpret_cast<std::byte*>(address), bytes);
+  return bytes.empty() || fill_buffer(reinterpret_cast<std::byte*>(address), bytes);
 }
 
 }  // namespace
@@ -68,6 +69,12 @@ Placer::Copy Placer::place(const wire::CompletionReport& report, ByteView payloa
       holdback_.add_payload(report, payload, length, is_matchers)) {
     return Copy::pending;
   }
+  return copy_to(report.address, payload.first(length)) ? Copy::done : Copy::bad_buffer;
+}
+
+Placer::Copy Placer::queue(const wire::CompletionReport& report, ByteView payload,
+                           std::size_t length) {
+  if (holdback_.add_payload(report, payload, length, true)) return Copy::pending;
   return copy_to(report.address, payload.first(length)) ? Copy::done : Copy::bad_buffer;
 }
 
@@ -119,8 +126,12 @@ void Placer::pass_on(const wire::PeerReport& report) {
 }
 
 bool Placer::holds(const wire::CompletionReport& report) {
-  // Its place in the order is that of its payload, which is the oldest.
-  if (report.request == placing_ && holdback_.oldest_payload().holds_news) return false;
+  // Its place in the order is that of its payload, which is the oldest. But an error for a loss
+  // must follow the news of that.
+  const bool tells_of_peer =
+      report.cause >= Cause::peer_left && report.cause <= Cause::self_stopped;
+  if (report.request == placing_ && holdback_.oldest_payload().holds_news && !tells_of_peer)
+    return false;
   if (!has_unjudged_ && caller_ != Caller::watchdog) return holdback_.holds(report);
   holdback_.add_report(report);
   has_unjudged_ = true;

@@ -57,6 +57,8 @@ class Placer {
   /// As `MatcherHost::copy_out`.
   Copy place(const wire::CompletionReport& report, ByteView payload, std::size_t length,
              bool is_matchers = true);
+  /// As `MatcherHost::queue_copy`.
+  Copy queue(const wire::CompletionReport& report, ByteView payload, std::size_t length);
   /// The matcher still has the message of the payload that has just been left pending, so no report
   /// need wait for that.
   void note_tentative() {

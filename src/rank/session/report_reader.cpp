@@ -214,6 +214,10 @@ bool ReportReader::take_record(ByteView record) {
   const auto kind = static_cast<wire::ReportKind>(record.front());
   if (kind == wire::ReportKind::closed || kind == wire::ReportKind::interruption)
     has_heard_of_closing_ = true;
+  if (kind == wire::ReportKind::closed) [[unlikely]] {
+    ByteView notice = record;
+    note_farewell(take<wire::ClosedNotice>(notice).value().context);
+  }
   if (previews_.has_given(record, ring_.position())) [[unlikely]] {
     meet_again(record);
   } else if (kind == wire::ReportKind::completion) {
@@ -228,6 +232,20 @@ bool ReportReader::take_record(ByteView record) {
     placer_.pass_on(take<wire::PeerReport>(record).value());
   }
   return true;
+}
+
+void ReportReader::note_farewell(Context context) {
+  if (found_memory_for([&] { farewells_.push_back(context); })) has_farewells_ = true;
+}
+
+std::vector<Context> ReportReader::take_farewells(std::size_t most) {
+  const auto first =
+      farewells_.end() - static_cast<std::ptrdiff_t>(std::min(most, farewells_.size()));
+  std::vector<Context> taken;
+  found_memory_for([&] { taken.assign(first, farewells_.end()); });
+  farewells_.erase(first, farewells_.end());
+  has_farewells_ = !farewells_.empty();
+  return taken;
 }
 
 void ReportReader::take_preview(ByteView record) {

@@ -117,6 +117,11 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   [[nodiscard]] std::optional<std::uint64_t> closure_of(Context context) const {
     return matcher_ ? matcher_->contexts().closure(context) : std::nullopt;
   }
+  /// The contexts that other members have closed here wait in a list, to be passed on. Without
+  /// memory, one is left to the other members. Any thread may ask the first of these.
+  [[nodiscard]] bool has_farewells() const { return has_farewells_.load(); }
+  void note_farewell(Context context);
+  std::vector<Context> take_farewells(std::size_t most);
 
   /// Null without a matcher. Only `read` and `execute` may read the rings.
   core::PairRings* pairs() { return pairs_ ? &*pairs_ : nullptr; }
@@ -198,6 +203,10 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
 
   Copy copy_out(const wire::CompletionReport& report, ByteView payload,
                 std::size_t length) override;
+  Copy queue_copy(const wire::CompletionReport& report, ByteView payload,
+                  std::size_t length) override {
+    return placer_.queue(report, payload, length);
+  }
   void note_tentative(wire::RequestId /*request*/) override { placer_.note_tentative(); }
   void complete(const wire::CompletionReport& report) override;
   void submit(ByteView command) override;
@@ -240,6 +249,8 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   std::atomic<bool> traces_ = false;
   std::atomic<bool> has_heard_of_closing_ = false;
   std::atomic<bool> has_run_ = false;
+  std::atomic<bool> has_farewells_ = false;
+  std::vector<Context> farewells_;
   Instant next_listing_;
   Placer placer_;
   StatusWriter status_;

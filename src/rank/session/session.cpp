@@ -2,11 +2,18 @@
 #include "rank/session/session.hpp"
 
 #include "base/settings.hpp"
+#include "bootstrap/environment.hpp"
 #include "rank/memory/fault_guard.hpp"
 #include "rank/session/priority.hpp"
 
 namespace orrery::rank {
 namespace {
+
+bootstrap::Placement with_environment(bootstrap::Placement placement) {
+  placement.launched_as = bootstrap::launched_rank();
+  placement.mpi_has_only_self = bootstrap::read_variable("OMPI_MCA_btl") == "self";
+  return placement;
+}
 
 /// Asks again for a while if the agent is on its way out or being replaced.
 Outcome<Attachment> attach_first(const Session::Locator& place, SharedMemory memory,
@@ -31,31 +38,42 @@ Outcome<Attachment> attach_first(const Session::Locator& place, SharedMemory mem
 }  // namespace
 
 Result<std::shared_ptr<Session>> Session::open(const Locator& place) {
-  occupy_closed_streams();
-  install_fault_guard();
   const auto settings = Settings::from_environment();
   if (!settings) return error(Operation::join, Cause::bad_setting, settings.error());
+  auto session = open_with([&] { return place().map(with_environment); }, *settings);
+  // Only now, so that the library's threads keep their priority.
+  if (session && settings->give_way)
+    give_way_to_agent((*session)->channel_.lending_board().rank_niceness);
+  return session;
+}
+
+Result<std::shared_ptr<Session>> Session::open_sibling() const {
+  return open_with([&] { return bootstrap::place_beside(watchdog_.placement()); }, settings_);
+}
+
+Result<std::shared_ptr<Session>> Session::open_with(const Locator& place,
+                                                    const Settings& settings) {
+  occupy_closed_streams();
+  install_fault_guard();
   const auto arena = Arena::of_this_process(Operation::join);
   if (!arena) return tl::unexpected(arena.error());
   auto send_pool = SendPool::create();
   if (!send_pool) return error(Operation::join, Cause::system, send_pool.error());
   bootstrap::Placement placement;
   auto attachment =
-      attach_first(place, {**arena, *send_pool}, SharedSettings::of(*settings), placement);
+      attach_first(place, {**arena, *send_pool}, SharedSettings::of(settings), placement);
   if (!attachment) return error(Operation::join, Cause::system, attachment.error());
   auto channel = ChannelView::of(*attachment);
   if (!channel) return error(Operation::join, Cause::system, channel.error());
 
   std::shared_ptr<Session> session(
       new Session(std::move(placement), **arena, std::move(*send_pool), std::move(*attachment),
-                  std::move(*channel), *settings),
+                  std::move(*channel), settings),
       std::mem_fn(&Session::disown));
   const auto started =
       session->progress_thread_.start(std::bind_front(&BackgroundWork::run, &session->background_))
           .and_then([&] { return session->watchdog_.start(session->attachment_); });
   if (!started) return error(Operation::join, Cause::system, started.error());
-  // Only now, so that the library's threads keep their priority.
-  if (settings->give_way) give_way_to_agent(session->channel_.lending_board().rank_niceness);
   return session;
 }
 
@@ -68,6 +86,7 @@ Session::Session(bootstrap::Placement placement, Arena& arena, SendPool send_poo
       protocol_(settings.protocol),
       arena_(arena),
       peers_(first.table.ranks.size()),
+      settings_(settings),
       restarted_(first.reply.restarted != 0 || placement.restarted),
       job_(std::move(first.table)),
       world_(new Members(Members::Origin::world)),

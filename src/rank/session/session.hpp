@@ -63,6 +63,8 @@ class Session final : ReportSink, TaskSink {
 
   /// The session outlives the last of these pointers for as long as any Request refers to it.
   static Result<std::shared_ptr<Session>> open(const Locator& place);
+  /// A further endpoint at this one's agent, for which the environment is not read again.
+  [[nodiscard]] Result<std::shared_ptr<Session>> open_sibling() const;
   /// For good, under this agent and all later ones. It succeeds once the agent refuses messages.
   Result<> stop_receiving();
   bool has_stopped_receiving();
@@ -77,8 +79,8 @@ class Session final : ReportSink, TaskSink {
   const Attachment* adopt(Attachment attachment);
 
   /// For the watchdog, which must never wait. It tells the agent of the groups that losses have
-  /// broken, lists the unexpected messages, and runs the matcher while the progress thread waits
-  /// for a page. False if it should be called again soon.
+  /// broken, passes farewells on, lists the unexpected messages, and runs the matcher while the
+  /// progress thread waits for a page. False if it should be called again soon.
   bool try_to_tend();
   SocketSet& sockets() { return reports_.sockets(); }
 
@@ -212,6 +214,8 @@ class Session final : ReportSink, TaskSink {
   [[nodiscard]] bool is_in_grace() const { return Clock::now() < end_of_grace_; }
   /// What the context was closed with, if another member's farewell or a loss has closed it here.
   std::optional<std::uint64_t> closure_of(Context context);
+  /// For a large group that has just been made, as another member's farewell may have come before.
+  void pass_on_earlier_farewell(Context context);
   /// Changes whenever `peers`, `closed_contexts` or the epoch does.
   [[nodiscard]] std::uint64_t disturbances() const { return disturbances_.load(); }
   /// Whether the calling thread is taking the steps of a task.
@@ -241,6 +245,7 @@ class Session final : ReportSink, TaskSink {
   /// ring, and this thread would wait for the agent instead of computing.
   static constexpr std::size_t inline_backlog_limit = ipc::Ring::capacity / 16;
 
+  static Result<std::shared_ptr<Session>> open_with(const Locator& place, const Settings& settings);
   Session(bootstrap::Placement placement, Arena& arena, SendPool send_pool, Attachment first,
           ChannelView channel, const Settings& settings);
   ~Session();
@@ -337,6 +342,10 @@ class Session final : ReportSink, TaskSink {
   bool tell_of_broken_groups();
   /// The same, but only for those whose grace is over.
   bool tell_of_old_breaks();
+  /// False if some are left.
+  bool pass_farewells_on();
+  /// False if the command ring has filled up. `groups` are those of the context.
+  bool pass_farewell_on(Context context, std::vector<const Members*> groups);
 
   /// False if the send has to be posted instead. It may put the lock down meanwhile.
   bool put_into_ring(Lock& held, const Intent& intent, wire::SendCommand& command, ByteView data);
@@ -411,6 +420,7 @@ class Session final : ReportSink, TaskSink {
   bool has_sent_ = false;  ///< Successfully, through the present agent.
   /// Peers drop what it sent through an agent that is lost, and the application may not know that.
   bool sent_in_vain_ = false;
+  const Settings settings_;
   const bool restarted_;
   const wire::JobTable job_;
   Members* world_;

@@ -18,7 +18,7 @@ void Session::check_idle_rings() {
 
 bool Session::try_to_tend() {
   if (!reports_.has_input() && !reports_.has_stale_list() && disturbances() == disturbances_told_ &&
-      copies_seen_ == 0 && !reports_.lacks_memory()) {
+      copies_seen_ == 0 && !reports_.lacks_memory() && !reports_.has_farewells()) {
     return true;
   }
   const Lock held(lock_, std::try_to_lock);
@@ -36,15 +36,16 @@ bool Session::try_to_tend() {
     commands_.flush();
   }
   reports_.list_messages();
+  const bool has_passed_on = pass_farewells_on();
   // The agent would refuse the last messages of the collectives that may still finish.
   if (is_in_grace() && !tasks_.empty()) {
     groups_.let_breaks_age(Clock::now(), end_of_grace_);
     tell_of_old_breaks();
-    return copy == 0;
+    return has_passed_on && copy == 0;
   }
   const bool told = tell_of_broken_groups();
   if (told) disturbances_told_ = disturbances();
-  return told && copy == 0;
+  return told && has_passed_on && copy == 0;
 }
 
 void Session::prefetch(wire::RequestId request, std::uint64_t address) {

@@ -25,6 +25,7 @@ class Watchdog {
   Outcome<> start(const Attachment& first);
   /// Returns once the thread has ended.
   void stop();
+  [[nodiscard]] const bootstrap::Placement& placement() const { return placement_; }
 
  private:
   void run();

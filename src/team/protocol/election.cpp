@@ -55,6 +55,10 @@ void Election::depose(Rank rank) {
   reconsider();
 }
 
+void Election::take_over_from(Rank rank) {
+  if (is_open_ && leader_ == rank) stand_at_ = environment_.now;
+}
+
 std::optional<Ballot> Election::tick() {
   const bool leads = leader_ == environment_.self.rank;
   if (std::exchange(reconsider_, false) && !leads &&

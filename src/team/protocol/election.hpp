@@ -25,6 +25,8 @@ class Election {
   void reconsider() { reconsider_ = is_open_; }
   /// If that rank has led, it does so no more, though its successor may make it seem alive.
   void depose(Rank rank);
+  /// If that rank leads, this member stands at once in its place.
+  void take_over_from(Rank rank);
 
   /// The ballot to lead with, if it is this member's turn.
   std::optional<Ballot> tick();

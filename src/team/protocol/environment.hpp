@@ -10,7 +10,7 @@
 
 namespace orrery::team {
 
-/// No method may call back into the protocol.
+/// No method may call back into the protocol. `leave_view` and `drop_shard` must not throw.
 class Host {
  public:
   virtual ~Host() = default;

@@ -98,6 +98,15 @@ void Member::revoke() {
   if (environment_.is_member()) freeze();
 }
 
+void Member::note_shortage() {
+  proposer_.stop();
+  relay_.clear();
+  if (outcome_ != Ending::running || !environment_.is_member()) return;
+  freeze();
+  election_.open();
+  election_.back_off(Ending::running);
+}
+
 void Member::leave() {
   if (outcome_ != Ending::running) return;
   leaves_by_ = environment_.now + phase_limit;
@@ -144,6 +153,18 @@ void Member::release_founders() {
   has_left_ = is_leaving();
 }
 
+/// Leavers wait on only for a leader that stays, and a member that stays stands only once its
+/// leader has long been silent. So a leaver that can't found the team at once asks such a member to
+/// lead.
+void Member::hand_over_founding() {
+  if (view()->number > 0 || !is_leaving() || environment_.now < term_.hand_over_at) return;
+  const std::optional<Rank> heir = proposer_.waiting_voter();
+  if (!heir) return;
+  term_.hand_over_at = environment_.now + repeat_interval;
+  environment_.send(*heir, Leaving{environment_.self.token});
+  environment_.send(*heir, Revoke{});
+}
+
 std::vector<Rank> Member::staying_members() const {
   std::vector<Rank> members = view()->members;
   std::erase_if(members, [this](Rank rank) {
@@ -180,11 +201,13 @@ void Member::tick() {
     checkpoints_.tick();
     relay_.tick();
     drive_proposer();
+    hand_over_founding();
   }
   if (outcome_ == Ending::running && environment_.now >= hello_due_at()) {
     revoked() || is_bystander() ? say_hello() : greet_outsiders();
   }
   if (outcome_ == Ending::running && probes()) flaps_.send_due_probes();
+  begin_flood();
   if (flood_) flood_->tick();
 }
 
@@ -216,6 +239,7 @@ void Member::hear(Rank /*from*/, SweepReply reply) {
 
 void Member::hear(Rank from, Revoke /*revoke*/) {
   revoke();
+  if (view()->number == 0 && leavers_.contains(from)) election_.take_over_from(from);
   election_.depose(from);
 }
 
@@ -348,11 +372,12 @@ std::vector<Rank> Member::main_suspects() const {
 
 void Member::adopt(SharedView view) {
   freeze();
+  std::vector<bool> was_suspected = term_.suspected_at_promise;
+  was_suspected.resize(environment_.suspected.size());
+  // Nothing needs memory from here until the checkpoints have been reset.
   environment_.view = std::move(view);
   has_been_member_ |= environment_.is_member();
   if (environment_.is_member() && !is_needed()) asked_for_repair_in_ = 0;
-  std::vector<bool> was_suspected = std::move(term_.suspected_at_promise);
-  was_suspected.resize(environment_.suspected.size());
   term_ = {.agreed = environment_.view->agreed,
            .waiting_since = environment_.now,
            .hello_at = environment_.now};
@@ -372,9 +397,20 @@ void Member::adopt(SharedView view) {
   if (suspect_count_ == 0) return;
   for (const Rank member : environment_.view->members) {
     if (!environment_.suspects(member)) continue;
-    if (!was_suspected[member.value]) note_lost_bystander(member);
-    suspect(member);
+    const bool is_news = !was_suspected[member.value];
+    if (is_news) note_lost_bystander(member);
+    // An old cut that the view avoids is no fault of this view, and must not excuse its failure.
+    if (is_news || works_with(member)) suspect(member);
   }
+}
+
+bool Member::works_with(Rank other) const {
+  if (environment_.is_participant() && view()->has_participant(other)) return true;
+  const Rank self = environment_.self.rank;
+  return std::ranges::any_of(view()->transfers, [&](const Transfer& transfer) {
+    return (transfer.from == self && transfer.to == other) ||
+           (transfer.from == other && transfer.to == self);
+  });
 }
 
 void Member::freeze() {
@@ -394,7 +430,18 @@ void Member::end(Ending outcome, std::uint32_t finished_in) {
   freeze();
   outcome_ = outcome;
   finished_in_ = finished_in;
-  if (is_agreed(outcome)) flood_.emplace(environment_, Ended{outcome, finished_in});
+  begin_flood();
+}
+
+/// It is tried again if it finds no memory.
+void Member::begin_flood() {
+  if (is_agreed(outcome_) && !flood_) flood_.emplace(environment_, Ended{outcome_, finished_in_});
+}
+
+/// The first prepare may wait for seconds, and a leaver that got a slot would go without a vote.
+void Member::note_founders_that_leave() {
+  for (const auto& [rank, token] : leavers_) proposer_.note_leaver(rank, token);
+  if (is_leaving()) proposer_.note_leaver(environment_.self.rank, environment_.self.token);
 }
 
 void Member::drive_proposer() {
@@ -404,6 +451,7 @@ void Member::drive_proposer() {
       hear(environment_.self.rank, answer(*request));
     }
     const auto before = proposer_.phase();
+    if (before == Phase::prepare && view()->number == 0) note_founders_that_leave();
     proposer_.tick();
     if (const auto obstacle = proposer_.take_failure()) {
       // Members that give up take the quorum with them, which must not hide why they did.

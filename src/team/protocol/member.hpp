@@ -36,6 +36,10 @@ class Member {
   void trust(Rank rank);
   /// Ends the present view.
   void revoke();
+  /// An event or `tick` has thrown for want of memory, and may be half done. This ends all that may
+  /// depend on it: the view, and any ballot of this member. What it has promised, accepted and
+  /// confirmed is never left half changed. Neither this nor `revoke` needs memory.
+  void note_shortage();
   /// The process is about to go. A member with no slot, as all are before the first view, still
   /// votes until the others can do without that. It goes after `phase_limit`, unless a member with
   /// a slot keeps asking for its vote.
@@ -57,6 +61,9 @@ class Member {
   [[nodiscard]] const SharedView& view() const { return environment_.view; }
   [[nodiscard]] const Checkpoints& checkpoints() const { return checkpoints_; }
   [[nodiscard]] bool revoked() const { return checkpoints_.frozen(); }
+  [[nodiscard]] bool has_slot() const {
+    return environment_.is_member() && view()->duties[environment_.self.rank.value].slot != no_slot;
+  }
   [[nodiscard]] Ending outcome() const { return outcome_; }
   /// The number of the view whose slots have all finished, or 0. It may be one that this process
   /// has never entered.
@@ -88,15 +95,20 @@ class Member {
   void announce_leave();
   void release_leavers();
   void release_founders();
+  void hand_over_founding();
   [[nodiscard]] std::vector<Rank> staying_members() const;
   /// Whether these members are a quorum without any one of their machines. They are in ascending
   /// order, and include this process.
   [[nodiscard]] bool outlive_any_machine(const std::vector<Rank>& voters) const;
   [[nodiscard]] bool is_leaving() const { return leaves_by_ != never; }
   void adopt(SharedView view);
+  /// Whether the view needs the path between this process and that one.
+  [[nodiscard]] bool works_with(Rank other) const;
   void freeze();
   void end(Ending outcome);
   void end(Ending outcome, std::uint32_t finished_in);
+  void begin_flood();
+  void note_founders_that_leave();
   void drive_proposer();
   [[nodiscard]] bool is_bystander() const;
   [[nodiscard]] bool is_needed() const;
@@ -142,6 +154,7 @@ class Member {
     Ending obstacle = Ending::no_quorum;
     Instant waiting_since;
     Instant hello_at;
+    Instant hand_over_at;
     std::optional<Rank> contact;       ///< The participant that has answered the last hello.
     std::set<Rank> lost_participants;  ///< Since a bystander's last such answer.
   } term_;

@@ -77,6 +77,7 @@ struct SweepReply {
 };
 
 /// Towards the member that should lead: the sender's view has ended, and the sender doesn't lead.
+/// From a leaver that leads before the first view, it asks the receiver to take over.
 struct Revoke {};
 
 /// To a process that has spoken from an earlier view: the sender's view.

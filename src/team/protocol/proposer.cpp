@@ -31,6 +31,16 @@ std::optional<Phase> Proposer::phase() const {
   return sweep_ ? std::optional(sweep_->request().phase) : std::nullopt;
 }
 
+std::optional<Rank> Proposer::waiting_voter() const {
+  if (phase() != Phase::prepare || environment_.now < sweep_->started() + wait_for_suspects)
+    return std::nullopt;
+  for (const auto& [rank, promise] : promises_) {
+    if (rank == environment_.self.rank || promise.is_leaving) continue;
+    if (environment_.view->names(rank, promise.token) && !environment_.suspects(rank)) return rank;
+  }
+  return std::nullopt;
+}
+
 void Proposer::hear(SweepReply reply) {
   if (!sweep_ || reply.ballot != sweep_->request().ballot) return;
   if (reply.phase != sweep_->request().phase) return;
@@ -46,6 +56,11 @@ void Proposer::hear(SweepReply reply) {
   for (const Rank rank : reply.acks) {
     if (sweep_->note_answer(rank)) count_vote(rank);
   }
+}
+
+void Proposer::note_leaver(Rank rank, Token token) {
+  const auto found = promises_.find(rank);
+  if (found != promises_.end() && found->second.token == token) found->second.is_leaving = true;
 }
 
 void Proposer::tick() {
@@ -144,8 +159,12 @@ void Proposer::propose() {
   Ballot highest;
   SharedView proposal;
   std::vector<Rank> voters;
+  std::vector<Rank> outsiders;
   for (const auto& [rank, promise] : promises_) {
-    if (!view.names(rank, promise.token)) continue;
+    if (!view.names(rank, promise.token)) {
+      outsiders.push_back(rank);
+      continue;
+    }
     voters.push_back(rank);
     if (promise.accepted && promise.accepted_in > highest) {
       highest = promise.accepted_in;
@@ -163,6 +182,8 @@ void Proposer::propose() {
   promises_.clear();
   begin({.phase = Phase::accept, .ballot = sweep_->request().ballot, .proposal = proposal},
         std::move(voters));
+  // One of them may have been the only way to a voter.
+  for (const Rank rank : outsiders) sweep_->add_relay(rank);
 }
 
 bool Proposer::hopes_for_better_than(const View& planned) {

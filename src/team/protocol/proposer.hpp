@@ -31,7 +31,11 @@ class Proposer {
   /// The ballot for which it is preparing or accepting.
   [[nodiscard]] std::optional<Ballot> ballot() const;
   [[nodiscard]] std::optional<Phase> phase() const;
+  /// A voter that has promised and is not leaving, if the prepare is being kept waiting by others.
+  [[nodiscard]] std::optional<Rank> waiting_voter() const;
   void hear(SweepReply reply);
+  /// That process has begun to leave, perhaps since its promise.
+  void note_leaver(Rank rank, Token token);
 
   /// Each of these three gives its news once. The failure `running` is no obstacle: the leader
   /// hopes for a better view from another ballot.

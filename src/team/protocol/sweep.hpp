@@ -27,6 +27,8 @@ class Sweep {
   bool note_answer(Rank rank);
   /// Asks for the missing ranks through ranks of other machines that have answered.
   void ask_through_relays();
+  /// A process that is no target, and has answered an earlier sweep.
+  void add_relay(Rank rank) { responders_.push_back(rank); }
 
   void tick();
   [[nodiscard]] Instant deadline() const { return retry_at_; }

@@ -39,7 +39,7 @@ plant(RequestForASegmentIsNotPassedOn "has not ended|without cause" in_flight.cp
 plant(FailedCheckIsExcused "has left a barrier|worked again|wrong" in_flight.cpp "if (oldest->ending->cause" "if (!TAKEN && oldest->ending->cause")
 plant(ScanInASegmentGroupsItsOwnWay "other bits" in_segment.cpp "topology.short_grouping(), count)"
       "TAKEN ? Grouping{0, {count}} : topology.short_grouping(), count)")
-plant(NoFarewells "has not ended" topology.cpp "  std::vector<int> found;" "  std::vector<int> found;\n  if (TAKEN) return found;")
+plant(NoFarewells "has not ended" topology.cpp "Topology::neighbours() const {" "Topology::neighbours() const {\n  if (TAKEN) return {};")
 
 # These three show only where some members are in a broadcast, and others disagree.
 set(seeds_of_DetachWithoutALook --seed 13 --stride 48 --machines 2 --ranks-per-machine 1)

@@ -64,7 +64,54 @@ TEST_P(LastSend, NoCancelPassesTheNewsThatItsReceiveHasAskedFor) {
   EXPECT_EQ(world.outcome(receive), Cause::peer_left);
 }
 
+TEST_P(LastSend, ADeathIsALossToAPeerThatHasTakenAllItsMessages) {
+  world.talk(leaver, peer);
+  begin_leave();
+  ASSERT_EQ(world.outcome(peer.receive(leaver.id(), {})), Cause::peer_left);
+  const Operation& wildcard = peer.receive(wire::any_peer, {});
+  world.run_for(1s);
+  world.kill(leaver);
+  EXPECT_EQ(world.outcome(wildcard), Cause::peer_died);
+}
+
 INSTANTIATE_TEST_SUITE_P(Leaving, LastSend, testing::Values(1, 2));
+
+struct PlainHost final : core::MatcherHost {
+  Copy copy_out(const wire::CompletionReport& /*report*/, ByteView /*payload*/,
+                std::size_t /*length*/) override {
+    return Copy::pending;
+  }
+  void note_tentative(wire::RequestId /*request*/) override {}
+  void complete(const wire::CompletionReport& report) override { causes.push_back(report.cause); }
+  void submit(ByteView command) override {
+    if (static_cast<wire::CommandKind>(command.front()) == wire::CommandKind::echo) ++echoes;
+  }
+
+  std::vector<Cause> causes;
+  int echoes = 0;
+};
+
+TEST(LastSendAndACancel, TheCancelOfAWaitingReceiveAwaitsTheAgentsAnswer) {
+  for (const Cause answer : {Cause::peer_left, Cause::none}) {
+    constexpr wire::PeerId leaver{{1}, {0}};
+    PlainHost host;
+    wire::MatcherStatus status{};
+    core::Matcher matcher(host, status, mebibyte);
+    const auto tell = [&](Cause obstacle, std::uint8_t is_done_sending) {
+      matcher.apply(bytes_of(wire::NewsNotice{.begins = 1}));
+      matcher.apply(bytes_of(wire::StandingNotice{
+          .obstacle = obstacle, .peer = leaver, .is_done_sending = is_done_sending}));
+      matcher.apply(bytes_of(wire::NewsNotice{}));
+    };
+    tell(Cause::none, 0);
+    matcher.execute(wire::ReceiveCommand{.source = leaver});
+    tell(Cause::none, 1);
+    matcher.execute(wire::CancelCommand{});
+    tell(answer, answer != Cause::none);
+    for (; host.echoes > 0; --host.echoes) matcher.apply(bytes_of(wire::EchoNotice{}));
+    EXPECT_EQ(host.causes, std::vector{answer != Cause::none ? answer : Cause::cancelled});
+  }
+}
 
 TEST(LastSendAtTheCap, FailsOnlyTheReceivesForWhichNothingIsHeldBack) {
   for (const std::size_t number : {1, 2}) {

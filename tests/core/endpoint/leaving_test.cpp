@@ -93,6 +93,25 @@ TEST(RejoinedLeaver, ItsNeglectedSuccessorFailsAWildcardOnlyIfItHadFailed) {
   }
 }
 
+/// Seed 95001200 of `--leavers` found this. Only machine 0 hears of the first leave.
+TEST(RejoinedLeaver, ItsSuccessorsLeaveIsNotTakenForARestart) {
+  Simulated world({.machines = 3, .network = {.latency = 1ms}});
+  world.talk(world.rank(1), world.rank(2));
+  world.run_for(1s);
+  Outage& cut = world.cut({1}, {2});
+  ASSERT_NE(world.outcome(world.rank(1).leave()), Cause::timed_out);
+  world.crash(1, false);
+  world.heal(cut);
+  Process& successor = *world.rejoin(1, 0).processes().front();
+  world.run_for(5s);
+  catch_up(world.rank(2));
+  const Operation& wildcard = world.rank(2).receive(wire::any_peer, {});
+  ASSERT_EQ(world.outcome(successor.leave()), Cause::none);
+  world.run_for(1s);
+  world.crash(1, false);
+  EXPECT_EQ(world.outcome(wildcard, 6s), Cause::timed_out);
+}
+
 TEST_F(Leaving, ASuccessorIsLostWithItsMachineEvenBeforeItHasJoined) {
   const Operation& wildcard = receiver.receive(wire::any_peer, {.tag = {7}});
   const Operation& unlinked = world.rank(2).receive(wire::any_peer, {});
@@ -729,6 +748,22 @@ TEST(LeaveInALargeJob, WaitsForNoTurnsAfterItsAgentsPause) {
     world.run_for(pause);
     world.wake(world.agent(0));
     EXPECT_NE(world.outcome(leave, 5s - pause), Cause::timed_out) << pause / 1ms;
+  }
+}
+
+TEST(LeaveInALargeJob, FailsNoWildcardIfItsAgentIsReplacedAtOnce) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    constexpr std::size_t machines = 66;
+    Simulated world({.machines = machines, .seed = seed});
+    std::vector<const Operation*> wildcards;
+    for (std::size_t rank = 1; rank < machines; ++rank)
+      wildcards.push_back(&world.rank(rank).receive(wire::any_peer, {}));
+    world.run_for(1s + seed * 25ms);
+    ASSERT_EQ(world.outcome(world.rank(0).leave()), Cause::none);
+    world.crash(0, true);
+    world.replace_agent(0);
+    world.run_for(6s);
+    EXPECT_EQ(std::ranges::count_if(wildcards, &Operation::done), 0) << seed;
   }
 }
 

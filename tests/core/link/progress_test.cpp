@@ -200,6 +200,23 @@ TEST(ConnectionProgress, APathThatPassesOnlyKnocksEndsInAnError) {
   EXPECT_TRUE(world.ends_within(send, 16s) && !send.succeeded());
 }
 
+TEST(ConnectionProgress, SoDoesOneThatIsAlsoCutAgainAndAgain) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    Path world(seed);
+    world.network.drops = [](const Socket& socket, const Segment& segment) {
+      return socket.station != nullptr && segment.kind == Segment::Kind::frames;
+    };
+    const Operation& send = world.transfer(8);
+    for (int count = 0; count < 10; ++count) {
+      world.run_for(3s);
+      Outage& cut = world.cut({0});
+      world.run_for(1300ms);
+      world.heal(cut);
+    }
+    EXPECT_TRUE(world.ends_within(send, 3s) && !send.succeeded()) << seed;
+  }
+}
+
 TEST(ConnectionProgress, AFirewallForTheDialsOfOneEndGivesErrorsInTime) {
   for (std::uint64_t seed = 0; seed < 16; ++seed) {
     Path world(seed);

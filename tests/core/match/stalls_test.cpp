@@ -15,11 +15,101 @@ struct SlowHost final : MatcherHost {
     causes.push_back(report.cause);
     if (report.cause == Cause::none) tags.push_back(report.tag.value);
   }
-  void submit(ByteView /*command*/) override {}
+  void submit(ByteView command) override {
+    if (static_cast<wire::CommandKind>(command.front()) == wire::CommandKind::drained) ++drains;
+  }
 
   std::vector<Cause> causes;
   std::vector<std::uint64_t> tags;
+  int drains = 0;
 };
+
+/// One sender's messages have the tags 1 to 6, and those of `lent` are lent.
+struct Loans : testing::Test {
+  static constexpr wire::PeerId sender{{1}, {0}};
+  static constexpr std::array<std::byte, 1> payload{};
+  static constexpr std::array<std::uint32_t, 4> lent{4, 1, 6, 3};
+
+  Loans() {
+    matcher.apply(bytes_of(wire::NewsNotice{}));
+    for (std::uint64_t tag = 1; tag <= 6; ++tag)
+      matcher.arrive({.ticket = {.source = sender, .sequence = {tag}}, .tag = {tag}, .length = 1},
+                     payload);
+    for (const std::uint32_t tag : lent) receive(tag, 0);
+  }
+  void receive(std::uint32_t tag, std::uint64_t ignore) {
+    matcher.execute(wire::ReceiveCommand{.request = {tag},
+                                         .source = sender,
+                                         .tag = {tag},
+                                         .ignore = ignore,
+                                         .buffer = {page_bytes, 1}});
+  }
+  void tell(Cause quarantine) {
+    matcher.apply(bytes_of(
+        wire::StandingNotice{.obstacle = quarantine, .quarantine = quarantine, .peer = sender}));
+  }
+  void fail_copies() {
+    for (const std::uint32_t tag : lent) matcher.copied({tag}, false, payload);
+  }
+  std::vector<std::uint64_t> receive_all() {
+    while (matcher.has_message_for({.source = sender, .ignore = UINT64_MAX})) {
+      receive(0, UINT64_MAX);
+      matcher.copied({}, true, payload);
+    }
+    return host.tags;
+  }
+
+  SlowHost host;
+  wire::MatcherStatus status{};
+  Matcher matcher{host, status, mebibyte};
+};
+
+TEST_F(Loans, LetThoseThatWaitForThemMatchBeforeALoss) {
+  receive(7, UINT64_MAX);
+  tell(Cause::peer_unreachable);
+  for (const std::uint32_t request : {4, 1, 6, 3, 7}) matcher.copied({request}, true, payload);
+  tell(Cause::none);
+  EXPECT_EQ(receive_all(), (std::vector<std::uint64_t>{4, 1, 6, 3, 2, 5}));
+}
+
+TEST_F(Loans, AreSetAsideInTheirPlacesAndWithTheirFollowers) {
+  receive(7, UINT64_MAX);
+  tell(Cause::peer_unreachable);
+  fail_copies();
+  matcher.copied({7}, true, payload);
+  EXPECT_TRUE(host.causes.back() == Cause::peer_unreachable);
+  EXPECT_TRUE(receive_all().empty());
+  tell(Cause::none);
+  EXPECT_EQ(receive_all(), (std::vector<std::uint64_t>{1, 2, 3, 4, 5, 6}));
+}
+
+TEST_F(Loans, AreDiscardedLikeOthersThatAreSetAside) {
+  tell(Cause::peer_unreachable);
+  matcher.apply(bytes_of(wire::DiscardNotice{.peer = sender, .first = {4}}));
+  fail_copies();
+  tell(Cause::none);
+  EXPECT_EQ(receive_all(), (std::vector<std::uint64_t>{1, 2, 3}));
+}
+
+TEST_F(Loans, OfALeaverOutlastItsSuccessor) {
+  matcher.apply(bytes_of(wire::OrphanNotice{.peer = sender}));
+  tell(Cause::peer_died);
+  matcher.apply(bytes_of(wire::DiscardNotice{.peer = sender}));
+  fail_copies();
+  EXPECT_EQ(receive_all(), (std::vector<std::uint64_t>{1, 2, 3, 4, 5, 6}));
+}
+
+TEST_F(Loans, KeepALeaversNameInUse) {
+  for (const std::uint32_t tag : {2, 5}) {
+    receive(tag, 0);
+    matcher.copied({tag}, true, payload);
+  }
+  matcher.apply(bytes_of(wire::StandingNotice{.peer = sender, .has_left = 1}));
+  fail_copies();
+  EXPECT_EQ(host.drains, 0);
+  EXPECT_EQ(receive_all(), (std::vector<std::uint64_t>{2, 5, 1, 3, 4, 6}));
+  EXPECT_EQ(host.drains, 1);
+}
 
 TEST(Stalls, AReceiveFailsIfItsSenderIsLostAndForgottenDuringItsCopy) {
   constexpr wire::PeerId sender{{1}, {0}};

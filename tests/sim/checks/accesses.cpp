@@ -86,9 +86,13 @@ bool AccessCheck::repeats_old_loss(const Operation& operation) {
     return report.matched == 0 && event.serial >= standing.lost_serial &&
            (standing.fails_wildcards() || operation.posted.step < standing.wildcards_freed_at);
   }
-  // A claim keeps the cause of the loss that took its message.
-  return operation.claim != nullptr && report.matched == 0 &&
-         standing.state == Standing::State::good && operation.claim->completed.step < event.read_at;
+  // A claim keeps the cause of the loss that took its message. If the peer has been lost again, the
+  // same error may give that away.
+  if (operation.claim == nullptr || report.matched != 0 || operation.owner->released) return false;
+  return standing.state == Standing::State::good &&
+         operation.claim->completed.step < event.read_at &&
+         standing.resumed_between(operation.claim->posted.step, operation.posted.step) &&
+         operation.owner->endpoint().quarantine(report.peer) == nullptr;
 }
 
 void AccessCheck::note_news(const Operation& operation) {

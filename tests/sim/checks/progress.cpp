@@ -56,8 +56,9 @@ Instant receivable_from(const Operation& receive, const Process& sender) {
   // A successor may itself have left and been succeeded before its arrival is acknowledged.
   if (sender.leave_operation == nullptr) return since;
   const std::vector<wire::PeerReport>& reports = receive.owner->reports;
-  const auto arrival =
-      std::ranges::find(reports, sender.incarnation(), &wire::PeerReport::incarnation);
+  const auto arrival = std::ranges::find_if(reports, [&](const wire::PeerReport& report) {
+    return report.change == PeerChange::restarted && report.incarnation == sender.incarnation();
+  });
   if (arrival == reports.end()) return since;
   const auto& overtaken = standing->second.overtaken_resumptions;
   if (const auto first = overtaken.lower_bound(arrival->serial); first != overtaken.end())

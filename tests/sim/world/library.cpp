@@ -232,7 +232,6 @@ void Library::begin_copy() {
     process_.holdups.emplace_back(world_.now(), Instant::max());
   } else {
     charge_backlog(process_.stops, time);
-    charge_backlog(process_.holdups, time);
   }
   world_.timeline.after(time, [this, number = waits_finished_] {
     if (number == waits_finished_) finish_waiting();

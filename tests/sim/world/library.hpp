@@ -94,7 +94,7 @@ class Library final : core::MatcherHost {
   [[nodiscard]] bool runs() const;
   void read_in_background();
   void show(const Report& report);
-  /// Adds a copy's time to each stop or holdup that is over, and whose reports still wait.
+  /// Adds a copy's time to each stop that is over, and whose reports still wait.
   void charge_backlog(const std::vector<std::pair<Instant, Instant>>& absences, Duration time);
   void begin_copy();
   void finish_waiting();

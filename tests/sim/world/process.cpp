@@ -200,9 +200,9 @@ void Process::acknowledge(const wire::PeerReport& report, bool give_up) {
     Standing& standing = standings[report.peer];
     if (standing.state != Standing::State::good && report.serial >= standing.lost_serial) {
       standing.acknowledged_at = world_.timeline.step();
-      if (!std::exchange(standing.loss_acknowledged, true))
-        standing.wildcards_freed_at = standing.acknowledged_at;
-      if (standing.lost_serial != 0) {
+      const bool is_first = !std::exchange(standing.loss_acknowledged, true);
+      if (is_first) standing.wildcards_freed_at = standing.acknowledged_at;
+      if (is_first && standing.lost_serial != 0) {
         library_.before_next_command(
             [this, &standing] { standing.loss_acknowledgements.push_back(world_.moment()); });
       }
@@ -396,7 +396,7 @@ Instant Process::hears_by(Instant made, wire::Extent lent) const {
     const auto [start, end] = holdups[place];
     const auto buffers = stuck_buffers.find(place);
     if (buffers != stuck_buffers.end() && std::ranges::none_of(buffers->second, is_lent)) continue;
-    if (start <= made && made < caught_up_after(end)) return hears_by(caught_up_after(end), lent);
+    if (start <= made && made < end) return end == Instant::max() ? end : hears_by(end + 1ms, lent);
   }
   return made;
 }

@@ -119,7 +119,7 @@ class Process {
       halted_at;  ///< When it last stopped running. A stop that ends in death counts from the stop.
   std::vector<std::pair<Instant, Instant>> stops;  ///< The start and end of those that are over.
   bool has_run = false;                            ///< Since its agent last looked for a pulse.
-  /// By the end of each stop or holdup: how long the copies took that its reports then waited for.
+  /// By the end of each stop: how long the copies took that its reports then waited for.
   std::map<Instant, Duration> copying_after;
   /// The start and end of each holdup. One that lasts ends at Instant::max().
   std::vector<std::pair<Instant, Instant>> holdups;
@@ -159,7 +159,7 @@ class Process {
   Statistics last_statistics;
 
  private:
-  /// When it has read what a stop or holdup with that end has put off. It can't in a pause.
+  /// When it has read what a stop with that end has put off. It can't in a pause.
   [[nodiscard]] Instant caught_up_after(Instant end) const;
   wire::RequestId take_request();
   Operation& record(Operation operation);

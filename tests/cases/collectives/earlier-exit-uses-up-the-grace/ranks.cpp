@@ -2,6 +2,7 @@
 // last member enters 600 ms after that. Every member exits as soon as its barrier has ended.
 #include <unistd.h>
 
+#include <chrono>
 #include <cstdio>
 #include <cstdlib>
 #include <orrery/orrery.hpp>
@@ -14,6 +15,7 @@ int main() {
   const int self = world.rank().value;
   const int outsider = world.size() - 1;
   for (int round = 0; round < 3; ++round) world.barrier().value();
+  const auto start = std::chrono::steady_clock::now();
   if (self == 0) std::puts("started");
   if (self == outsider) {
     usleep(100'000);
@@ -24,7 +26,11 @@ int main() {
   for (int rank = 0; rank < outsider; ++rank) members.push_back({rank});
   const auto group = world.subgroup(orrery::Context{5}, members).value();
   if (self == outsider - 1) usleep(700'000);
-  if (const auto met = group.barrier(); !met)
-    std::printf("FAILED at rank %d: %s\n", self, met.error().message().c_str());
+  if (const auto met = group.barrier(); !met) {
+    // A failure after more than 1.1 s may have outlasted the grace, as when the host stalls.
+    const std::chrono::duration<double> time = std::chrono::steady_clock::now() - start;
+    std::printf("FAILED at rank %d after %.3f s: %s\n", self, time.count(),
+                met.error().message().c_str());
+  }
   _exit(0);
 }

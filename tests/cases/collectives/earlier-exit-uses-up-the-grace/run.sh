@@ -18,7 +18,7 @@ while ((jobs < 60 && SECONDS < 17 && failed < 2)); do
   timeout -k 3 20 "$orrery" run --on-failure continue --machines 12 --ranks-per-machine 3 -- "$work/ranks" > "$work/job" 2>&1 < /dev/null
   grep -q ^started "$work/job" || cannot "a job did not start: $(tail -n 1 "$work/job")"
   ((++jobs))
-  grep -m 1 ^FAILED "$work/job" && ((++failed))
+  grep -m 5 ^FAILED "$work/job" && ((++failed)) && grep -m 5 ^orrery "$work/job"
 done
 ((failed == 0)) || broken "a barrier that all had entered failed in $failed of $jobs jobs"
 held "none failed in $jobs jobs"

@@ -2,7 +2,7 @@
 # Bug: In a group of 132 on 66 machines, one member drops a gather. A second that enters it gets no error until the others enter too.
 # Found by: the independent check of a changed test, by a model.
 # Promise: docs/collectives.md, "After a loss": a collective that has failed at any member fails at the others within 5 s.
-# Cause: Above 128 members a farewell goes to a few neighbours, and only those that have entered pass it on. Above 64 machines, a member that waits asks only its partner. With CONTROL=1 the group has 128.
+# Cause: Above 128 members a farewell goes to a few neighbours, and only those that had entered passed it on. Above 64 machines, a member that waits asks only its partner. With CONTROL=1 the group has 128.
 . "$(dirname "$0")/../../lib.sh"
 native case.cpp
 machines=66

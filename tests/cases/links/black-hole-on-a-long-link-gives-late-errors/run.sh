@@ -30,5 +30,5 @@ await sent
 await received
 grep -q '^none' "$work/log" && broken "with a round trip of $trip ms, no error came in $seconds s"
 took=$(awk '/^error/ { print $2 }' "$work/log" | sort -n | tail -1)
-((took <= 5000)) || broken "with a round trip of $trip ms, the last error came after $took ms"
+((took <= ${LIMIT_MS:-5000})) || broken "with a round trip of $trip ms, the last error came after $took ms"
 held "with a round trip of $trip ms, the last error came after $took ms"

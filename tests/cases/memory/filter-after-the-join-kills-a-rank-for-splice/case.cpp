@@ -1,5 +1,6 @@
 // Moves some blocks, and after the first puts a filter on all its threads that kills for `splice`.
-// With arguments, it runs them under a filter that allows everything instead.
+// With arguments, it runs them under a filter that allows everything instead. KILLS_FOR_PRCTL puts
+// that call in the place of `splice`, beside `vmsplice`.
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
@@ -13,9 +14,11 @@
 using namespace orrery;
 
 static void set_filter(std::uint32_t verdict) {
+  const std::uint32_t other_call =
+      std::getenv("KILLS_FOR_PRCTL") != nullptr ? SYS_prctl : SYS_splice;
   sock_filter steps[]{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_splice, 2, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, other_call, 2, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_vmsplice, 1, 0),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
       BPF_STMT(BPF_RET | BPF_K, verdict),

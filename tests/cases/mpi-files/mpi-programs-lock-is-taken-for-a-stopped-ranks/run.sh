@@ -12,4 +12,8 @@ said=$(OMPI_MCA_fs_ufs_lock_algorithm=2 timeout -k 2 60 "$orrery" run --mpi-tran
   -- "$work/case" "$work/file" "$signal" 2> "$work/job" < /dev/null)
 [ "$said" != failed ] || broken "the write failed behind a survivor's lock"
 [ "$said" = succeeded ] || cannot "the job failed otherwise: $(cat "$work/job")"
-held "the write waited for the survivor"
+mpi_program ../mpi-unnamed-lock-is-taken-for-a-stopped-ranks/holders.c
+said=$(OMPI_MCA_fs_ufs_lock_algorithm=2 timeout -k 2 60 "$orrery" run --mpi-transport orrery --on-failure continue --machines 3 \
+  -- "$work/holders" "$work/file" 2 process 2> "$work/job" < /dev/null)
+[ "$said" = failed ] || broken "the write did not fail behind the stopped rank's own lock: $said"
+held "the write waited for the survivor, and not for the stopped rank"

@@ -3,7 +3,7 @@
 #   Open MPI's own transports, where they get MPI_ERR_BUFFER.
 # Found by: a review of the buffered sends, by a model.
 # Promise: Bad input gets a clear error.
-# Cause: Payload::stage_in_attached_buffer (src/mpi/pml/payload.cpp) turns to the heap while any copy is in that buffer.
+# Cause: A send turned to the heap while any copy was in that buffer.
 . "$(dirname "$0")/../../lib.sh"
 mpi_program sends.c
 transport=orrery

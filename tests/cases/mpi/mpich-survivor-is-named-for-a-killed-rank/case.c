@@ -5,6 +5,10 @@
 #include <stdlib.h>
 #include <unistd.h>
 
+#ifndef DEATH
+#define DEATH SIGKILL
+#endif
+
 int main(int argc, char** argv) {
   int rank;
   MPI_Init(&argc, &argv);
@@ -13,7 +17,7 @@ int main(int argc, char** argv) {
   MPI_Bcast(&launcher, sizeof(launcher), MPI_BYTE, 1, MPI_COMM_WORLD);
   if (rank == 1) {
     if (!getenv("CONTROL")) kill(launcher, SIGSTOP);
-    raise(SIGKILL);
+    raise(DEATH);
   }
   usleep(300000);
   if (fork() == 0) {
