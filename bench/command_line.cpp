@@ -58,6 +58,13 @@ void add_message_options(CLI::App& app, const Scenario& scenario, Options& optio
       ->check(CLI::Range(std::size_t{1}, longest).description(""));
 }
 
+void add_step_options(CLI::App& app, Options& options) {
+  app.add_flag("--sleep-compute", options.sleep_compute,
+               "Sleep through the compute, on machines with fewer cores than ranks");
+  app.add_flag("--own-work-rate", options.own_work_rate,
+               "Give each rank the work that its own core does in --compute-ms");
+}
+
 void add_variations(CLI::App& app, Variations& variations) {
   const std::vector<CLI::Option*> added = {
       app.add_option("--halos", variations.halos, "Halos that a rank sends in a step")
@@ -86,6 +93,8 @@ void add_variations(CLI::App& app, Variations& variations) {
                      "Messages, and receives, that wait throughout")
           ->check(CLI::Range(0, 500'000).description("")),
       app.add_flag("--hot-ranks", variations.hot_ranks, "Send one rank in eight much more"),
+      app.add_flag("--far-reads", variations.far_reads,
+                   "Read from any rank of the job, and not only from neighbours"),
       app.add_flag("--late-blocks-with-slack", variations.late_blocks_with_slack,
                    "Post block receives late only where a quarter of the compute is left"),
       app.add_flag("--fresh-buffers", variations.fresh_buffers, "Allocate anew in every step"),
@@ -115,7 +124,14 @@ tl::expected<Command, int> parse_command_line(int count, const char* const* argu
     parser.description(std::string(scenario.summary))->group("Scenarios");
     add_size_options(parser, command.options);
     add_measuring_options(parser, command.options);
-    if (scenario.function == larkspur) add_variations(parser, command.options.variations);
+    if (scenario.function == larkspur || scenario.function == recovery) {
+      add_step_options(parser, command.options);
+    }
+    if (scenario.function == larkspur) {
+      add_variations(parser, command.options.variations);
+      parser.add_flag("--phases", command.options.phases, "Show where the steps' time goes")
+          ->excludes("--threads");
+    }
     if (scenario.function == latency || scenario.function == rate || scenario.function == stencil) {
       add_message_options(parser, scenario, command.options);
     }

@@ -35,6 +35,9 @@ struct Variations {
   /// Shows who pays for the page faults of a receive. Turn it on after a change to the copies. See
   /// journal/looking-for-cliffs.md.
   bool untouched_pages = false;
+  /// Shows what first contacts cost: on 500 machines a step of 5.7 s, against 1.4. Turn it on after
+  /// a change to links. See journal/where-the-time-goes.md.
+  bool far_reads = false;
 };
 
 /// The command line. Its help, in command_line.cpp, explains each field.
@@ -57,6 +60,14 @@ struct Options {
   /// 1.574. It is off since plain programs make no such calls. Turn it on to give the peers their
   /// best. See journal/measuring-a-step.md and journal/baseline.md.
   bool testsome = false;
+  // These three make nothing faster, and are off since they change or slow the frozen step. See
+  // journal/timing-the-phases.md.
+  /// Turn it on to see where a step's time goes.
+  bool phases = false;
+  /// Turn it on where the machines have fewer cores than ranks.
+  bool sleep_compute = false;
+  /// Turn it on where the machines differ in speed, as a load balancer would make up for that.
+  bool own_work_rate = false;
   // These two change only what is printed, so they have no figure and no journal entry. They are
   // off since a table suits a person. Turn on the first for scripts, and both for plots.
   bool json = false;

@@ -37,8 +37,10 @@ std::string Report::as_text() const {
   std::string text;
   for (const Figure& figure : figures_) {
     if (figure.label.empty()) continue;
-    text += fmt::format("  {:<{}}  {}\n", figure.label, width,
-                        std::visit(Printer{figure.key}, figure.value));
+    const std::string value = std::visit(Printer{figure.key}, figure.value);
+    const std::string label = figure.label.starts_with('\n') ? figure.label : "  " + figure.label;
+    const std::size_t column = width + 2 + (label.starts_with('\n') ? 1 : 0);
+    text += fmt::format("{:<{}}{}\n", label, value.empty() ? 0 : column + 2, value);
   }
   return text;
 }
@@ -47,6 +49,7 @@ std::string Report::as_json() const {
   using Json = nlohmann::ordered_json;
   Json object = Json::object();
   for (const Figure& figure : figures_) {
+    if (figure.key.empty()) continue;
     std::visit([&](const auto& value) { object[Json::json_pointer("/" + figure.key)] = value; },
                figure.value);
   }

@@ -14,6 +14,10 @@ class Report {
 
   /// `key` names the figure in JSON, where "a/b" nests. With no `label`, only JSON has it.
   void add(std::string key, Value value, std::string label = "");
+  /// A line that only people get. A label that starts with a new line heads a section.
+  void add_text(std::string label, std::string text = "") {
+    add("", std::move(text), std::move(label));
+  }
 
   [[nodiscard]] std::string as_text() const;
   /// One line.

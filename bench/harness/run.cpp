@@ -38,11 +38,12 @@ void Run::verify(ByteView bytes, Pattern expected, std::string_view what) {
 
 double Run::calibrate() {
   double rate = options.work_rate;
-  if (rate == 0) {
+  if (rate == 0 && !options.sleep_compute) {
     // All ranks at once, as in a step, because busy cores may run at another speed.
     const auto span = std::chrono::milliseconds(std::lround(options.compute_ms / 4));
     backend.barrier();
-    rate = backend.combined(measure_work_rate(span), Combine::sum) / layout.ranks();
+    rate = measure_work_rate(span);
+    if (!options.own_work_rate) rate = backend.combined(rate, Combine::sum) / layout.ranks();
   }
   report.add("work_rate", rate);
   return rate;

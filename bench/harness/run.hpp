@@ -32,7 +32,7 @@ class Run {
   }
 
   [[nodiscard]] Buffer buffer() const { return {backend, options.memory}; }
-  /// Collective. The rounds of work in a millisecond of compute, the same on every rank.
+  /// Collective. The rounds of work in a millisecond of compute, by default the same on every rank.
   double calibrate();
   /// Collective. Leaves the ranks as close together as they can be.
   void line_up();

@@ -4,8 +4,12 @@
 
 namespace orrery::bench {
 
-Exchange::Exchange(Run& run, Slot first_slot)
-    : run_(run), first_slot_(first_slot), outgoing_(run.buffer()), incoming_(run.buffer()) {}
+Exchange::Exchange(Run& run, Slot first_slot, PhaseRecorder* recorder)
+    : run_(run),
+      first_slot_(first_slot),
+      recorder_(recorder),
+      outgoing_(run.buffer()),
+      incoming_(run.buffer()) {}
 
 void Exchange::prepare(const Plan& plan, int step) {
   step_ = step;
@@ -13,6 +17,11 @@ void Exchange::prepare(const Plan& plan, int step) {
   sends_ = lay_out(plan.sends(run_.rank), outgoing_, false);
   receives_ = lay_out(plan.receives(run_.rank), incoming_, true);
   for (const auto& [message, bytes] : sends_) pattern_of(message).fill(bytes);
+  if (recorder_ == nullptr) return;
+  recorder_->halos.begin(step);
+  for (Slot slot = first_slot_; const auto& [message, bytes] : receives_) {
+    recorder_->halos.expect(message, slot++, bytes, pattern_of(message));
+  }
 }
 
 std::vector<Exchange::Transfer> Exchange::lay_out(const std::vector<Message>& messages,
@@ -43,6 +52,7 @@ std::vector<Exchange::Transfer> Exchange::lay_out(const std::vector<Message>& me
 void Exchange::start() {
   post_receives(false);
   for (Slot slot = first_slot_ + receives_.size(); const auto& [message, bytes] : sends_) {
+    if (recorder_ != nullptr) recorder_->halos.note_send(message);
     run_.backend.send(slot++, message.target, message.tag, bytes);
   }
 }
@@ -62,7 +72,27 @@ void Exchange::post_receives(bool late) {
 }
 
 void Exchange::finish() {
-  run_.backend.wait_all(slots());
+  if (recorder_ == nullptr) return run_.backend.wait_all(slots());
+  recorder_->halos.finish(run_.backend);
+  finish_in_turn(Phase::halos);
+  finish_in_turn(Phase::blocks);
+}
+
+/// Waits for the halos or the blocks one by one, which shows the slowest.
+void Exchange::finish_in_turn(int phase) {
+  Instant before = Clock::now();
+  for (Slot slot = first_slot_; const std::vector<Transfer>* transfers : {&receives_, &sends_}) {
+    for (const auto& [message, bytes] : *transfers) {
+      const Slot own = slot++;
+      if (message.block != (phase == Phase::blocks)) continue;
+      run_.backend.wait(own);
+      const Instant now = Clock::now();
+      const int peer = transfers == &sends_ ? message.target : message.source;
+      recorder_->note_wait(phase, {in_milliseconds(now - before), peer, message.late});
+      before = now;
+    }
+  }
+  recorder_->note(phase);
 }
 
 void Exchange::verify() {

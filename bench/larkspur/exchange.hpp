@@ -2,13 +2,15 @@
 
 #include "bench/harness/run.hpp"
 #include "bench/larkspur/plan.hpp"
+#include "bench/phases/phase_recorder.hpp"
 
 namespace orrery::bench {
 
 /// One rank's halos and blocks. In each step the calls come in the order below.
 class Exchange {
  public:
-  Exchange(Run& run, Slot first_slot);
+  /// `recorder` may be null.
+  Exchange(Run& run, Slot first_slot, PhaseRecorder* recorder);
 
   /// Untimed: lays out the buffers, and fills them with the step's data.
   void prepare(const Plan& plan, int step);
@@ -40,11 +42,13 @@ class Exchange {
   std::vector<Transfer> lay_out(const std::vector<Message>& messages, Buffer& buffer,
                                 bool receiving) const;
   void post_receives(bool late);
+  void finish_in_turn(int phase);
   void verify_receive(const Arrival& arrival, ByteView bytes, const Message& expected);
   [[nodiscard]] Pattern pattern_of(const Message& message) const;
 
   Run& run_;
   Slot first_slot_;
+  PhaseRecorder* recorder_;
   Buffer outgoing_;
   Buffer incoming_;
   int step_ = 0;

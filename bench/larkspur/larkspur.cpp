@@ -139,6 +139,7 @@ void larkspur(Run& run) {
 
   report_times(run, history);
   report_agents(run, workers);
+  workers.front().stepper.report_phases();
 }
 
 }  // namespace orrery::bench

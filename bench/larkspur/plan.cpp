@@ -202,8 +202,13 @@ std::uint64_t Plan::length_of(Node node) const {
       .log_uniform(smallest_node_bytes, options_.variations.largest_node_bytes);
 }
 
-int Plan::reads_per_chain() const {
-  return static_cast<int>(options_.scaled(options_.variations.reads / options_.variations.chains));
+int Plan::reads_per_chain(const Options& options) {
+  return static_cast<int>(options.scaled(options.variations.reads / options.variations.chains));
+}
+
+double Plan::remote_reads_per_chain(const Options& options, Layout layout) {
+  if (layout.machines == 1) return 0;
+  return reads_per_chain(options) * (layout.ranks_per_machine == 1 ? 1 : remote_in_ten / 10.0);
 }
 
 Node Plan::follow(int reader, int chain, int depth, std::uint64_t link) const {
@@ -219,6 +224,11 @@ Node Plan::follow(int reader, int chain, int depth, std::uint64_t link) const {
   const int edge =
       crosses ? draw.below(hot ? std::min(remote, 2) : remote) : remote + draw.below(local);
   int owner = neighbours_.target(reader, edge);
+  if (options_.variations.far_reads && crosses && !hot && remote > 0) {
+    const int next_machine = reader - layout_.place_of(reader) + layout_.ranks_per_machine;
+    const int elsewhere = layout_.ranks() - layout_.ranks_per_machine;
+    owner = (next_machine + draw.below(elsewhere)) % layout_.ranks();
+  }
   if (hot && hot_rank_beside(owner) != reader) owner = hot_rank_beside(owner);
   return {owner, draw.below(node_count(options_))};
 }

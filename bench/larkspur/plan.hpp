@@ -51,7 +51,9 @@ class Plan {
   /// Every rank's tree has this many nodes, whatever the step.
   [[nodiscard]] static int node_count(const Options& options);
   [[nodiscard]] std::uint64_t length_of(Node node) const;
-  [[nodiscard]] int reads_per_chain() const;
+  [[nodiscard]] static int reads_per_chain(const Options& options);
+  /// How many of a chain's reads go to other machines, on average.
+  [[nodiscard]] static double remote_reads_per_chain(const Options& options, Layout layout);
   /// The node that a chain reads at `depth`, given the first word of the node that it read last.
   [[nodiscard]] Node follow(int reader, int chain, int depth, std::uint64_t link) const;
 

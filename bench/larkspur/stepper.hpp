@@ -47,6 +47,9 @@ class Stepper {
   /// The same work with no communication. Returns the largest CPU time, in milliseconds.
   double quiet_step();
 
+  /// Collective. Adds what `--phases` has found.
+  void report_phases();
+
   [[nodiscard]] Backlog& backlog() { return backlog_; }
   [[nodiscard]] const Exchange& exchange() const { return exchange_; }
 
@@ -54,6 +57,10 @@ class Stepper {
   void line_up();
   void take_largest(std::span<double> values);
   Duration compute(int silence_start);
+  Duration sleep(int silence_start);
+  void between_pieces(int done, int silence_start);
+  void finish_reads();
+  Instant end_of(int phase);
   double wire_milliseconds();
   [[nodiscard]] Duration cpu_time() const;
   StepCosts average(Duration overhead, Duration lost);
@@ -65,6 +72,7 @@ class Stepper {
   double work_rate_;
   int pieces_;
   std::optional<pid_t> agent_;  ///< Only for the one rank of each machine that accounts for it.
+  std::unique_ptr<PhaseRecorder> recorder_;  ///< Null without `--phases`.
   Neighbours neighbours_;
   TreeWalk walk_;
   Backlog backlog_;

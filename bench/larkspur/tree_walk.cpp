@@ -9,8 +9,9 @@ std::uint64_t offset_of(Node node, const Options& options) {
 
 }  // namespace
 
-TreeWalk::TreeWalk(Run& run)
+TreeWalk::TreeWalk(Run& run, ReadWatch* watch)
     : run_(run),
+      watch_(watch),
       tree_memory_(run.buffer()),
       tree_(tree_memory_.resize(Plan::node_count(run.options) *
                                 run.options.variations.largest_node_bytes)),
@@ -31,7 +32,7 @@ void TreeWalk::prepare(const Plan& plan, int step) {
   }
   run_.backend.publish();
 
-  reads_per_chain_ = plan.reads_per_chain();
+  reads_per_chain_ = Plan::reads_per_chain(run_.options);
   if (run_.options.variations.fresh_buffers) landing_memory_.release();
   landing_ = landing_memory_.resize(
       chains_.size() * reads_per_chain_ *
@@ -45,12 +46,14 @@ void TreeWalk::prepare(const Plan& plan, int step) {
 
 void TreeWalk::start() {
   unfinished_chains_ = chains_.size();
+  if (watch_ != nullptr) watch_->end_look();
   for (Slot chain = 0; chain < chains_.size(); ++chain) post(chain, 0);
 }
 
 void TreeWalk::advance(Patience patience) {
-  if (unfinished_chains_ == 0) return;
+  if (finished()) return;
   for (const Slot chain : run_.backend.collect(slots(), patience)) {
+    if (watch_ != nullptr) watch_->note_end(chain, chains_[chain].back().node.owner);
     if (chains_[chain].size() == reads_per_chain_) {
       --unfinished_chains_;
     } else {
@@ -58,10 +61,7 @@ void TreeWalk::advance(Patience patience) {
       post(chain, *take<std::uint64_t>(node));
     }
   }
-}
-
-void TreeWalk::finish() {
-  while (unfinished_chains_ > 0) advance(Patience::wait_for_one);
+  if (watch_ != nullptr) watch_->end_look();
 }
 
 void TreeWalk::post(Slot chain, std::uint64_t link) {
@@ -71,6 +71,7 @@ void TreeWalk::post(Slot chain, std::uint64_t link) {
   const std::uint64_t length = plan_->length_of(node);
   const ByteSpan bytes = carve(landing_, round_up(length, alignof(std::max_align_t))).first(length);
   reads.push_back({node, bytes});
+  if (watch_ != nullptr) watch_->note_post(chain);
   run_.backend.read(chain, node.owner, offset_of(node, run_.options), bytes);
 }
 

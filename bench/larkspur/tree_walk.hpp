@@ -2,14 +2,15 @@
 
 #include "bench/harness/run.hpp"
 #include "bench/larkspur/plan.hpp"
+#include "bench/phases/read_watch.hpp"
 
 namespace orrery::bench {
 
 /// One rank's tree, and its chains of reads through the others' trees. Chain n uses slot n.
 class TreeWalk {
  public:
-  /// Both collective.
-  explicit TreeWalk(Run& run);
+  /// Both collective. `watch` may be null.
+  TreeWalk(Run& run, ReadWatch* watch);
   ~TreeWalk();
 
   /// Untimed: rewrites the tree. The plan must last until `verify`.
@@ -20,7 +21,7 @@ class TreeWalk {
   void start();
   /// Follows each chain whose read has finished. Makes no library call once all have ended.
   void advance(Patience patience = Patience::return_at_once);
-  void finish();
+  [[nodiscard]] bool finished() const { return unfinished_chains_ == 0; }
 
   /// Untimed: checks every byte of every node that was read.
   void verify();
@@ -35,6 +36,7 @@ class TreeWalk {
   [[nodiscard]] Pattern pattern_of(Node node) const;
 
   Run& run_;
+  ReadWatch* watch_;
   Buffer tree_memory_;
   ByteSpan tree_;
   Buffer landing_memory_;

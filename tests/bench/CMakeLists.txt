@@ -15,6 +15,8 @@ bench_test(LarkspurAlone ${bench} larkspur --machines 1 --ranks-per-machine 1 ${
 bench_test(LarkspurVaried ${bench} larkspur --machines 2 --ranks-per-machine 2 --allocator
            --fresh-buffers --hot-ranks --chains 1 --late-share 0.5 --threads 3 --backlog 5000
            --bind none ${small})
+bench_test(Phases /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/phases_test.py
+           $<TARGET_FILE:orrery_command>)
 foreach(scenario latency burst read busy-read block strided matching tcp)
   bench_test(${scenario} ${bench} ${scenario} ${small})
 endforeach()
@@ -46,6 +48,9 @@ if(TARGET orrery-bench-openmpi)
   bench_test(LarkspurOnOpenMpi mpirun.openmpi --allow-run-as-root --oversubscribe -n 3
              --mca pml ob1 --mca btl self,vader --mca osc pt2pt
              $<TARGET_FILE:orrery-bench-openmpi> larkspur --testsome ${small})
+  bench_test(PhasesOnOpenMpi mpirun.openmpi --allow-run-as-root --oversubscribe -n 2
+             --mca pml ob1 --mca btl self,vader --mca osc pt2pt
+             $<TARGET_FILE:orrery-bench-openmpi> larkspur --phases ${small})
   set(over_orrery $<TARGET_FILE:orrery_command> run --machines 2 --mpi-transport orrery)
   bench_test(LarkspurOnMpiOverOrrery ${over_orrery} --ranks-per-machine 2 --
              $<TARGET_FILE:orrery-bench-openmpi> larkspur ${small})
@@ -54,4 +59,6 @@ if(TARGET orrery-bench-openmpi)
 endif()
 if(TARGET orrery-bench-mpich)
   bench_test(LarkspurOnMpich mpiexec.mpich -n 2 $<TARGET_FILE:orrery-bench-mpich> larkspur ${small})
+  bench_test(PhasesOnMpich mpiexec.mpich -n 2 $<TARGET_FILE:orrery-bench-mpich> larkspur --phases
+             ${small})
 endif()

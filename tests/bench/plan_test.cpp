@@ -121,7 +121,7 @@ TEST(Plan, ReadsAreAsSpecified) {
   const Options options;
   const Neighbours neighbours(reference, options.seed);
   const Plan plan(options, reference, neighbours, 0);
-  ASSERT_EQ(plan.reads_per_chain() * options.variations.chains, 2000);
+  ASSERT_EQ(Plan::reads_per_chain(options) * options.variations.chains, 2000);
   Random links(1);
   std::map<int, int> by_owner;
   for (int reader = 0; reader < reference.ranks(); ++reader) {
@@ -139,6 +139,19 @@ TEST(Plan, ReadsAreAsSpecified) {
                           [](auto entry) { return entry.second > 2 * 2000; }),
             3);
   EXPECT_NE(plan.follow(0, 0, 1, 1).index, plan.follow(0, 0, 1, 2).index);
+}
+
+TEST(Plan, FarReadsGoBeyondTheNeighboursAndCrossAsOften) {
+  constexpr Layout large{.machines = 500, .ranks_per_machine = 8};
+  const Options options{.variations = {.far_reads = true}};
+  const Neighbours neighbours(large, options.seed);
+  const Plan plan(options, large, neighbours, 0);
+  std::multiset<int> machines;
+  for (int read = 0; read < 2000; ++read) {
+    machines.insert(large.machine_of(plan.follow(3999, read % 8, read / 8, read).owner));
+  }
+  EXPECT_EQ(machines.count(499), 600);
+  EXPECT_GT(std::set(machines.begin(), machines.end()).size(), 350);
 }
 
 TEST(Plan, TheSilenceStartsAtADifferentPointOnEachRank) {
