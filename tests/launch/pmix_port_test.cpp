@@ -14,7 +14,12 @@ constexpr uid_t other_user = 65534;
 /// An MPI job whose rank prints its variables, and waits before MPI_Init until it is told to go on.
 class PmixPort : public testing::Test {
  protected:
-  PmixPort() {
+  explicit PmixPort(const std::string& options = "")
+      : job(orrery_run(
+            options,
+            shell(fmt::format(
+                "env | grep ^PMIX_; echo ready; until [ -e {} ]; do sleep 0.01; done; exec {}",
+                scratch / "go", MPI_RANKS)))) {
     job.await("(ready)");
     for (const std::string& entry : find_all(job.output(), "(PMIX_.*)")) {
       const std::size_t equals = entry.find('=');
@@ -33,10 +38,7 @@ class PmixPort : public testing::Test {
   }
 
   Scratch scratch;
-  Command job{orrery_run(
-      "", shell(fmt::format(
-              "env | grep ^PMIX_; echo ready; until [ -e {} ]; do sleep 0.01; done; exec {}",
-              scratch / "go", MPI_RANKS)))};
+  Command job;
   Variables stolen;
 };
 
@@ -52,6 +54,24 @@ TEST_F(PmixPort, AnotherUserCannotAbortTheJob) {
   EXPECT_THAT(intruder.output(), HasSubstr("refused"));
   EXPECT_EQ(finish_job(), 0);
   EXPECT_THAT(job.errors(), HasSubstr("refused another user's process"));
+}
+
+/// The launcher of such a job listens on a socket of its own too.
+class PmixPortOfATeam : public PmixPort {
+ protected:
+  PmixPortOfATeam() : PmixPort("--on-failure recover") {}
+};
+
+TEST_F(PmixPortOfATeam, AnotherUserIsTurnedAway) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can be two users";
+  Command intruder = intrude(other_user, "abort");
+  EXPECT_EQ(intruder.wait(), 0);
+  EXPECT_THAT(intruder.output(), HasSubstr("refused"));
+  // The program forms no team, so the job's status says nothing.
+  finish_job();
+  EXPECT_THAT(job.output(), HasSubstr("rank 0 has finalized"));
+  EXPECT_THAT(job.errors(), HasSubstr("refused another user's process"));
+  EXPECT_THAT(job.errors(), Not(HasSubstr("other users can reach")));
 }
 
 TEST_F(PmixPort, AnotherUserCannotStallMpiInit) {

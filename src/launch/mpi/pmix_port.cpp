@@ -33,12 +33,21 @@ void defer_silent_connections(int listener) {
   ::setsockopt(listener, IPPROTO_TCP, TCP_DEFER_ACCEPT, &seconds, sizeof(seconds));
 }
 
+bool is_tcp(int socket) {
+  int protocol = 0;
+  socklen_t length = sizeof(protocol);
+  ::getsockopt(socket, SOL_SOCKET, SO_PROTOCOL, &protocol, &length);
+  return protocol == IPPROTO_TCP;
+}
+
+/// The first TCP port is the server's, and no other socket can end its guard.
 void on_listening(int listener) {
-  Descriptor borrowed(listener);
-  const auto address = os::local_address(borrowed);
-  borrowed.release();
-  if (address && port_address.empty()) port_address = os::to_string(*address);
+  if (!is_tcp(listener)) return;
   defer_silent_connections(listener);
+  if (!port_address.empty()) return;
+  Descriptor borrowed(listener);
+  if (const auto address = os::local_address(borrowed)) port_address = os::to_string(*address);
+  borrowed.release();
   if (os::can_find_socket_owners(listener)) return;
   guarding = false;
   report("this kernel doesn't say who owns a TCP socket, so other users can reach the PMIx port");
