@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/lasting.hpp"
-#include "mpi/linkage.hpp"
+#include "base/linkage.hpp"
 #include "mpi/machine_code.hpp"
 #include "mpi/open_mpi.hpp"
 

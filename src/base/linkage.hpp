@@ -9,7 +9,7 @@
 #include <span>
 #include <string_view>
 
-namespace orrery::mpi {
+namespace orrery {
 
 /// Null if the address is in none.
 inline const link_map* library_around(const void* address) {
@@ -85,4 +85,4 @@ class Linkage {
   const char* names_ = reinterpret_cast<const char*>(address(DT_STRTAB));
 };
 
-}  // namespace orrery::mpi
+}  // namespace orrery
