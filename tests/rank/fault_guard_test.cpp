@@ -1,11 +1,14 @@
 #include "rank/memory/fault_guard.hpp"
 
+#include <dlfcn.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
+#include <ucontext.h>
 
 #include <algorithm>
 #include <cfenv>
+#include <csetjmp>
 #include <csignal>
 #include <thread>
 
@@ -161,6 +164,70 @@ TEST_F(FaultGuardDeathTest, TheKernelStandsInBesideALaterHandlerOrAMask) {
   EXPECT_EXIT(check([] { std::signal(SIGSEGV, [](int) { std::_Exit(2); }); }),
               testing::ExitedWithCode(0), "");
 }
+
+/// A bad buffer follows a good one and the change so closely that no tick of the clock comes
+/// between.
+void expect_to_notice(void (*change)()) {
+  const auto check = [&] {
+    install_fault_guard();
+    const ByteSpan bad = bad_byte();
+    std::byte good{};
+    if (!is_usable({&good, 1}, Use::read)) std::_Exit(1);
+    change();
+    std::_Exit(!is_usable(bad, Use::read) && !is_guard_in_action() ? 0 : 1);
+  };
+  EXPECT_EXIT(check(), testing::ExitedWithCode(0), "");
+}
+
+sigset_t all_signals() {
+  sigset_t all;
+  ::sigfillset(&all);
+  return all;
+}
+
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
+TEST_F(FaultGuardDeathTest, EachCallThatSetsAHandlerIsNoticedAtOnce) {
+  expect_to_notice([] {
+    const struct sigaction action = plain(::_exit);
+    ::sigaction(SIGSEGV, &action, nullptr);
+  });
+  expect_to_notice([] { ::signal(SIGSEGV, ::_exit); });
+  expect_to_notice([] { ::ssignal(SIGSEGV, ::_exit); });
+  expect_to_notice([] { ::sysv_signal(SIGSEGV, ::_exit); });
+  expect_to_notice([] { ::sigset(SIGSEGV, ::_exit); });
+  expect_to_notice([] { ::sigignore(SIGSEGV); });
+  expect_to_notice([] { std::thread([] { ::signal(SIGSEGV, ::_exit); }).join(); });
+  // A library that is loaded later finds the function in this way.
+  expect_to_notice([] {
+    reinterpret_cast<decltype(&::signal)>(::dlsym(RTLD_DEFAULT, "signal"))(SIGSEGV, ::_exit);
+  });
+}
+
+TEST_F(FaultGuardDeathTest, EachCallThatSetsAMaskIsNoticedAtOnce) {
+  static const sigset_t all = all_signals();
+  expect_to_notice([] { ::pthread_sigmask(SIG_BLOCK, &all, nullptr); });
+  expect_to_notice([] { ::sigprocmask(SIG_SETMASK, &all, nullptr); });
+  expect_to_notice([] { ::sighold(SIGSEGV); });
+  expect_to_notice([] { ::sigblock(~0); });
+  expect_to_notice([] { ::sigsetmask(~0); });
+  expect_to_notice([] {
+    static ucontext_t context;
+    static bool is_back = false;
+    ::getcontext(&context);
+    context.uc_sigmask = all;
+    if (!std::exchange(is_back, true)) ::setcontext(&context);
+  });
+  // This leaves the handler's mask in force.
+  expect_to_notice([] {
+    static sigjmp_buf escape;
+    struct sigaction action = plain([](int) { ::siglongjmp(escape, 1); });
+    action.sa_mask = all;
+    ::sigaction(SIGUSR1, &action, nullptr);
+    if (sigsetjmp(escape, 0) == 0) ::pthread_kill(::pthread_self(), SIGUSR1);
+  });
+}
+#pragma GCC diagnostic pop
 
 TEST_F(FaultGuardDeathTest, AnEarlierHandlerCanMendAFault) {
   struct sigaction mending {};

@@ -20,4 +20,6 @@ A fix without system calls would have to learn of a new handler or mask without 
 **Cost.** Three system calls for each use of a buffer, in every program, and a small message has about four uses. That [breaks row A99 of the promises](../limits/small-message-makes-system-calls.md).
 [The figures](../../what-the-fixes-after-0-2-cost.md) show that messages within a machine suffer most. For that reason the fix was at first held back. It is in because a fix stays whatever it costs in speed.
 
+[Wrappers of the C library's calls](../../the-fault-guard.md#learning-of-a-new-handler-or-mask) have since replaced it, and that cost is gone.
+
 **Test.** The case of this name.

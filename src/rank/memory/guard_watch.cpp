@@ -57,8 +57,10 @@ constinit thread_local GuardWatch guard_watch;
 
 void GuardWatch::ask() {
   has_asked_ = true;
+  mask_has_changed = false;
+  known_handler_changes_ = handler_changes;
+  asked_at_ = coarse_now();
   is_unguarded_ = !is_guard_in_action();
-  checked_pages_ = {};
 }
 
 bool GuardWatch::check(ByteView bytes, Use use) {
