@@ -28,7 +28,7 @@ template <typename Result, typename... Arguments, bool never_throws,
 struct Wrapper<function, around> {
   static Export of(const char* name) { return {name, reinterpret_cast<void*>(call), &original}; }
   static Result call(Arguments... arguments) {
-    return around(reinterpret_cast<decltype(function)>(original), arguments...);
+    return around(reinterpret_cast<Result (*)(Arguments...)>(original), arguments...);
   }
 
   static inline void* original = nullptr;
