@@ -81,6 +81,8 @@ struct Channel {
   /// The cores on which a thread of the rank waits in the library. The agent works there first.
   alignas(2 * cache_line_bytes) SharedCoreSet waiting_cores;
   Loans loans;
+  /// How long the rank's threads have waited in the library. A wait is added when it ends.
+  Word<Duration> waited;
 
   /// Set by whoever calls the rank's progress thread, which sleeps on it and clears it.
   Word<std::uint32_t> progress_wanted;
@@ -121,6 +123,10 @@ struct Channel {
     CoreSet cores;
     waiting_cores.add_to(cores);
     return is_waiting.load(std::memory_order_relaxed) != 0 || cores.any();
+  }
+  /// Two threads may race here and lose a wait, which is cheaper than a locked addition for each.
+  void add_wait(Duration time) {
+    waited.store(waited.load(std::memory_order_relaxed) + time, std::memory_order_relaxed);
   }
   /// Has the rank take its reports in, though its application may be making no call.
   void call_progress_thread();

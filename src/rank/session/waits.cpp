@@ -1,5 +1,7 @@
 #include "rank/session/waits.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "rank/session/poll_policy.hpp"
 #include "rank/session/wait_policy.hpp"
 
@@ -52,6 +54,7 @@ bool Waits::spin_then_sleep(const std::function<bool()>& holds, const Deadline& 
   constexpr int spins_per_look_at_clock = 8;
   const Instant start = Clock::now();
   Instant now = start;
+  const absl::Cleanup count_wait = [&] { channel_.add_wait(now - start); };
   WaitPolicy policy(now, layout_.load(std::memory_order_relaxed));
   std::optional<CoreOffer> offer;
   for (; !deadline.passed(now); now = Clock::now()) {
@@ -67,6 +70,7 @@ bool Waits::spin_then_sleep(const std::function<bool()>& holds, const Deadline& 
     }
     if (lends || (move == Move::sleep && !keeps_core)) {
       sleep_unless(holds, std::min(nap, deadline.left(now)), move != Move::sleep);
+      now = Clock::now();
       policy.note_loan();
     } else if (!keeps_core && move == Move::yield &&
                policy.should_yield(board_.is_ready_on(core))) {
