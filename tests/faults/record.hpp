@@ -25,6 +25,9 @@ constexpr Time from_seconds(double seconds) {
 constexpr double to_seconds(Time time) {
   return static_cast<double>(time) / second;
 }
+constexpr double to_ms(Time time) {
+  return static_cast<double>(time) / millisecond;
+}
 
 struct Span {
   Time start = 0;

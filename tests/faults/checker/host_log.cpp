@@ -1,5 +1,7 @@
 #include "faults/checker/host_log.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <stdexcept>
 #include <string>
@@ -13,19 +15,47 @@ Time read_time(std::istream& log) {
   return from_seconds(seconds);
 }
 
+/// The parts of `spans` that lie within `window`.
+std::vector<Span> clip(const std::vector<Span>& spans, Span window) {
+  std::vector<Span> parts;
+  for (auto span = std::ranges::upper_bound(spans, window.start, {}, &Span::end);
+       span != spans.end() && span->start < window.end; ++span) {
+    parts.push_back({std::max(span->start, window.start), std::min(span->end, window.end)});
+  }
+  return parts;
+}
+
+Time length_of(const std::vector<Span>& spans) {
+  Time sum = 0;
+  for (const Span span : spans) sum += span.end - span.start;
+  return sum;
+}
+
+std::string line_for(const std::string& subject, const std::vector<Span>& spans, Span window) {
+  const std::vector<Span> parts = clip(spans, window);
+  if (parts.empty()) return {};
+  std::string text = fmt::format("\n    {} for {:.1f} ms:", subject, to_ms(length_of(parts)));
+  for (const Span part : parts) {
+    text += fmt::format(" {:.1f}-{:.1f}", to_ms(part.start - window.start),
+                        to_ms(part.end - window.start));
+  }
+  return text;
+}
+
 }  // namespace
 
 Time HostLog::stalled_within(Span span) const {
   Time most = 0;
-  for (const auto& [core, spans] : stalls) {
-    Time sum = 0;
-    for (auto stall = std::ranges::upper_bound(spans, span.start, {}, &Span::end);
-         stall != spans.end() && stall->start < span.end; ++stall) {
-      sum += std::min(stall->end, span.end) - std::max(stall->start, span.start);
-    }
-    most = std::max(most, sum);
-  }
+  for (const auto& [core, spans] : stalls) most = std::max(most, length_of(clip(spans, span)));
   return most;
+}
+
+std::string HostLog::describe(Span span) const {
+  std::string text;
+  for (const auto& [core, spans] : stalls) {
+    text += line_for(fmt::format("core {} was stalled", core), spans, span);
+  }
+  return text;
 }
 
 HostLog read_host_log(std::istream& log) {
@@ -37,6 +67,8 @@ HostLog read_host_log(std::istream& log) {
       log >> host.copy_rate;
     } else if (word == "round-trip") {
       host.round_trip = read_time(log);
+    } else if (word == "stolen") {
+      host.stolen = read_time(log);
     } else if (int core = 0; word == "stall" && log >> core) {
       host.stalls[core].push_back({read_time(log), read_time(log)});
     } else {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace orrery::faults {
 
@@ -13,41 +14,58 @@ void Lateness::add(std::string job, Punctuality punctuality) {
   jobs_.insert(better, {std::move(job), std::move(punctuality)});
 }
 
-void Lateness::print(std::size_t examples) const {
-  fmt::print("{:36}{:>10}{:>8}{:>8}{:>15}{:>9}{:>10}{:>12}\n", "promise 5", "judged", "late",
-             "worst", "saved by host", "unsure", "apart", "over bound");
-  for (const auto& [name, job] : jobs_) {
-    fmt::print("{:36}{:10}{:8}{:8.2f}{:15}{:9}{:10}{:12}\n", name, job.judged, job.late,
-               job.worst_ratio, job.saved_by_stalls, job.unsure, job.apart, job.apart_over_bound);
-  }
-  for (const auto& [name, job] : std::span(jobs_).first(std::min(examples, jobs_.size()))) {
+std::string Lateness::report() const {
+  std::string text;
+  for (const auto& [name, job] : jobs_ | std::views::reverse) {
     if (job.late == 0) continue;
-    fmt::print("LATE {}, {} times. The worst took {}\n    By second:", name, job.late,
-               job.worst_example);
-    for (const auto& [start, count] : job.late_by_second) fmt::print(" {}:{}", start, count);
-    fmt::print("\n");
+    for (const LateTransfer& late : job.latest) {
+      text += fmt::format(
+          "LATE {}: {:.1f} ms, less {:.1f} for the host, with a bound of {:.1f}{}\n", name,
+          to_ms(late.raw), to_ms(late.subtracted), to_ms(late.bound), late.evidence);
+    }
+    text += fmt::format("{} was late {} times. By second:", name, job.late);
+    for (const auto& [start, count] : job.late_by_second)
+      text += fmt::format(" {}:{}", start, count);
+    text += "\n\n";
   }
-  fmt::print("\n");
+  text += fmt::format("{:36}{:>10}{:>8}{:>7}{:>7}{:>7}{:>7}{:>15}{:>9}{:>10}{:>12}\n", "promise 5",
+                      "judged", "late", "90%", "99%", "99.9%", "worst", "saved by host", "unsure",
+                      "apart", "over bound");
+  for (const auto& [name, job] : jobs_) {
+    text += fmt::format("{:36}{:10}{:8}{:7.3f}{:7.2f}{:15}{:9}{:10}{:12}\n", name, job.judged,
+                        job.late, fmt::join(job.percentiles, ""), job.worst_ratio,
+                        job.saved_by_stalls, job.unsure, job.apart, job.apart_over_bound);
+  }
+  return text;
 }
 
 std::size_t Lateness::total() const {
-  std::size_t total = 0;
-  for (const Job& job : jobs_) total += job.punctuality.late;
-  return total;
+  return sum_of(&Punctuality::late);
 }
 
-double Lateness::worst_ratio() const {
-  return jobs_.empty() ? 0 : jobs_.front().punctuality.worst_ratio;
-}
-
-std::string Lateness::by_job() const {
-  std::vector<std::string> members;
+std::string Lateness::summary() const {
+  Time stolen = 0;
+  std::vector<std::string> by_job;
   for (const auto& [name, job] : jobs_) {
+    stolen = std::max(stolen, job.stolen);
     if (job.late == 0) continue;
-    members.push_back(
-        fmt::format(R"("{}": {{"late": {}, "worst": {:.2f}}})", name, job.late, job.worst_ratio));
+    const LateTransfer& worst = job.latest.back();
+    by_job.push_back(fmt::format(R"("{}": {{"late": {}, "worst": {:.2f}, "raw_ms": {:.1f}, )"
+                                 R"("subtracted_ms": {:.1f}, "bound_ms": {:.1f}}})",
+                                 name, job.late, job.worst_ratio, to_ms(worst.raw),
+                                 to_ms(worst.subtracted), to_ms(worst.bound)));
   }
-  return fmt::format("{}", fmt::join(members, ", "));
+  return fmt::format(R"("late": {}, "worst_late_ratio": {:.2f}, "judged": {}, )"
+                     R"("saved_by_host": {}, "stolen_s": {:.1f}, "late_by_job": {{{}}})",
+                     total(), jobs_.empty() ? 0 : jobs_.front().punctuality.worst_ratio,
+                     sum_of(&Punctuality::judged), sum_of(&Punctuality::saved_by_stalls),
+                     to_seconds(stolen), fmt::join(by_job, ", "));
+}
+
+std::size_t Lateness::sum_of(std::size_t Punctuality::*count) const {
+  std::size_t sum = 0;
+  for (const Job& job : jobs_) sum += job.punctuality.*count;
+  return sum;
 }
 
 }  // namespace orrery::faults

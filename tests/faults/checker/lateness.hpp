@@ -11,19 +11,20 @@ namespace orrery::faults {
 class Lateness {
  public:
   void add(std::string job, Punctuality punctuality);
-  /// A table, and the worst transfers of the `examples` worst jobs.
-  void print(std::size_t examples) const;
+  /// The evidence for each late transfer, with the worst job last, and then a table of the jobs.
+  [[nodiscard]] std::string report() const;
 
   [[nodiscard]] std::size_t total() const;
-  [[nodiscard]] double worst_ratio() const;
-  /// The members of a JSON object, for the jobs that had a late transfer.
-  [[nodiscard]] std::string by_job() const;
+  /// Members of a JSON object: the totals, and the worst transfer of each job that was late.
+  [[nodiscard]] std::string summary() const;
 
  private:
   struct Job {
     std::string name;
     Punctuality punctuality;
   };
+
+  [[nodiscard]] std::size_t sum_of(std::size_t Punctuality::*count) const;
 
   /// The worst first.
   std::vector<Job> jobs_;

@@ -121,20 +121,19 @@ int run(const Options& options) {
   Totals totals{Verdict(options.examples)};
   check_jobs(options, totals);
   auto& [verdict, figures, lateness, mutex] = totals;
-  lateness.print(options.examples);
+  // What failed comes last, where the tail of a log shows it.
+  figures.print();
+  fmt::print("\nThe slowest error: {}\n\n{}", verdict.slowest_example(), lateness.report());
   for (const auto& [check, violations] : verdict.by_check()) {
     fmt::print("VIOLATED {}, {} times\n  {}\n", check, violations.count,
                fmt::join(violations.examples, "\n  "));
   }
-  figures.print();
-  fmt::print("\nThe slowest error: {}\n", verdict.slowest_example());
   if (figures.faults < options.least_faults) fmt::print("Too few faults were injected.\n");
-  fmt::print(R"({{"faults": {}, "operations": {}, "violations": {}, "slowest_error_s": {:.3f}, )"
-             R"("late": {}, "worst_late_ratio": {:.2f}, "late_by_job": {{{}}}}})"
-             "\n",
-             figures.faults, figures.operations, verdict.total(),
-             to_seconds(verdict.slowest_error()), lateness.total(), lateness.worst_ratio(),
-             lateness.by_job());
+  fmt::print(
+      R"({{"faults": {}, "operations": {}, "violations": {}, "slowest_error_s": {:.3f}, {}}})"
+      "\n",
+      figures.faults, figures.operations, verdict.total(), to_seconds(verdict.slowest_error()),
+      lateness.summary());
   const bool passed = verdict.total() == 0 && figures.faults >= options.least_faults &&
                       verdict.slowest_error() <= error_deadline + options.tolerances.skew;
   if (!passed) return 1;

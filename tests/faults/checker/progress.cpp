@@ -1,9 +1,8 @@
 #include "faults/checker/progress.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <tuple>
 
 #include "faults/checker/ideal_schedule.hpp"
@@ -86,17 +85,34 @@ Time next_outage(const History& history, const Transfer& transfer, Time time) {
                   history.outages(*transfer.send.life, life->header.rank).next_start(time));
 }
 
-std::string describe(const History& history, const Transfer& transfer, Time took, Time bound) {
-  std::string text = fmt::format("{:.1f} ms, with a bound of {:.1f}", 1000 * to_seconds(took),
-                                 1000 * to_seconds(bound));
-  for (const Located located : {transfer.send, transfer.operation}) {
-    if (located) text += "\n    " + describe(located, history.origin());
+/// A transfer that the promise covers.
+struct Timing {
+  const Transfer* transfer;
+  /// From its start to the last time at which it was seen unfinished.
+  Span span;
+  Time bound;
+  Time subtracted;
+
+  [[nodiscard]] Time raw() const { return span.end - span.start; }
+  [[nodiscard]] bool is_late() const { return raw() - subtracted > bound; }
+  [[nodiscard]] double over_bound(Time time) const {
+    return static_cast<double>(time) / static_cast<double>(bound);
   }
-  return text;
+  [[nodiscard]] double raw_ratio() const { return over_bound(raw()); }
+  [[nodiscard]] double ratio() const { return over_bound(raw() - subtracted); }
+};
+
+LateTransfer describe(const History& history, const HostLog& host, const Timing& timing) {
+  std::string evidence;
+  for (const Located located : {timing.transfer->send, timing.transfer->operation}) {
+    if (located) evidence += "\n    " + describe(located, history.origin());
+  }
+  return {timing.raw(), timing.subtracted, timing.bound, evidence + host.describe(timing.span)};
 }
 
-void judge(const History& history, const HostLog& host, const Transfer& transfer, const Flow& flow,
-           Punctuality& result) {
+/// Adds the transfer to `result`. Returns nothing if it is set apart.
+std::optional<Timing> judge(const History& history, const HostLog& host, const Transfer& transfer,
+                            const Flow& flow, Punctuality& result) {
   const Time start = flow.start + history.tolerances.skew;
   const Time bound = 2 * flow.wire_time + slack;
   const Span finish = finish_of(transfer);
@@ -104,23 +120,31 @@ void judge(const History& history, const HostLog& host, const Transfer& transfer
   if (outage <= std::min(start + bound, finish.end)) {
     ++result.apart;
     result.apart_over_bound += finish.start > start + bound;
-    return;
+    return std::nullopt;
   }
   ++result.judged;
   // An outage that comes after the bound is no excuse, but the time from then on isn't counted.
   const Time end = std::min(finish.start, outage);
   const bool over = end > start + bound;
-  const Time took = end - start - (over ? host.stalled_within({start, end}) : 0);
-  if (took > bound) {
+  const Timing timing{&transfer, {start, end}, bound, over ? host.stalled_within({start, end}) : 0};
+  if (timing.is_late()) {
     ++result.late;
     ++result.late_by_second[(start - history.origin()) / second];
   }
-  result.saved_by_stalls += over && took <= bound;
+  result.saved_by_stalls += over && !timing.is_late();
   result.unsure += !over && finish.end > start + bound;
-  const double ratio = static_cast<double>(took) / static_cast<double>(bound);
-  if (ratio <= result.worst_ratio) return;
-  result.worst_ratio = ratio;
-  result.worst_example = describe(history, transfer, took, bound);
+  result.worst_ratio = std::max(result.worst_ratio, timing.ratio());
+  return timing;
+}
+
+std::array<double, 3> percentiles_of(std::vector<double> ratios) {
+  if (ratios.empty()) return {};
+  const auto worst_of = [&](std::ptrdiff_t every) {
+    const auto place = ratios.end() - 1 - std::ssize(ratios) / every;
+    std::ranges::nth_element(ratios, place);
+    return *place;
+  };
+  return {worst_of(10), worst_of(100), worst_of(1000)};
 }
 
 }  // namespace
@@ -132,9 +156,20 @@ Punctuality check_progress(const History& history, const HostLog& host) {
   }
   add_collectives(history, load);
   schedule_ideally(load.flows, history.machines(), host);
-  Punctuality result;
+  Punctuality result{.stolen = host.stolen};
+  std::vector<double> raw_ratios;
+  std::vector<Timing> late;
   for (std::size_t index = 0; index < load.transfers.size(); ++index) {
-    judge(history, host, load.transfers[index], load.flows[index], result);
+    const auto timing = judge(history, host, load.transfers[index], load.flows[index], result);
+    if (!timing) continue;
+    raw_ratios.push_back(timing->raw_ratio());
+    if (timing->is_late()) late.push_back(*timing);
+  }
+  result.percentiles = percentiles_of(std::move(raw_ratios));
+  std::ranges::sort(late, {}, &Timing::ratio);
+  const std::size_t described = std::min(late.size(), Punctuality::most_described);
+  for (const Timing& timing : std::span(late).last(described)) {
+    result.latest.push_back(describe(history, host, timing));
   }
   return result;
 }

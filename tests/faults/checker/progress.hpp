@@ -2,13 +2,24 @@
 // ms.
 #pragma once
 
+#include <array>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "faults/checker/history.hpp"
 #include "faults/checker/host_log.hpp"
 
 namespace orrery::faults {
+
+struct LateTransfer {
+  /// With nothing subtracted.
+  Time raw = 0;
+  Time subtracted = 0;
+  Time bound = 0;
+  /// Indented lines with its records, and with the host's stalls meanwhile.
+  std::string evidence;
+};
 
 /// How one job's transfers fared. A ratio is a transfer's time over its bound.
 struct Punctuality {
@@ -23,11 +34,17 @@ struct Punctuality {
   /// Of the judged: the bound fell between two looks, so they may have been late.
   std::size_t unsure = 0;
   double worst_ratio = 0;
-  /// The records of the transfer with that ratio.
-  std::string worst_example;
+  /// The ratios that 90%, 99% and 99.9% of the judged kept to, with nothing subtracted.
+  std::array<double, 3> percentiles{};
+  /// The late ones, with the worst last. Of more than `most_described`, only the worst are kept.
+  std::vector<LateTransfer> latest;
   /// Those that met an outage before their bound had passed.
   std::size_t apart = 0;
   std::size_t apart_over_bound = 0;
+  /// As in the host log.
+  Time stolen = 0;
+
+  static constexpr std::size_t most_described = 200;
 };
 
 Punctuality check_progress(const History& history, const HostLog& host);

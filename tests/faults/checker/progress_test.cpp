@@ -1,7 +1,7 @@
 // Promise 5, on links of 100 MB/s with a round trip of 1 ms.
 #include "faults/checker/progress.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "faults/checker/ideal_schedule.hpp"
 #include "faults/checker/lateness.hpp"
@@ -9,6 +9,8 @@
 
 namespace orrery::faults {
 namespace {
+
+using testing::HasSubstr;
 
 constexpr std::uint32_t megabyte = 1'000'000;
 
@@ -103,6 +105,20 @@ TEST_F(Progress, TheStallsOfOneCoreAreSubtractedAndCounted) {
   EXPECT_THROW(std::ignore = punctuality("stall 0 soon\n"), std::runtime_error);
 }
 
+TEST_F(Progress, EachLateTransferComesWithItsEvidence) {
+  end_at(transfer(0, 1, 10), 10.1);
+  end_at(transfer(0, 1, 20), 20.2);
+  Lateness lateness;
+  lateness.add("job", punctuality("stolen 12\nstall 0 9 10.01\nstall 0 10.05 10.06\n"
+                                  "stall 1 10.02 10.03\nstall 2 11 12\n"));
+  const std::string report = lateness.report();
+  EXPECT_THAT(report, HasSubstr("LATE job: 100.0 ms, less 20.0 for the host, with a bound of 56"));
+  EXPECT_THAT(report, HasSubstr("core 0 was stalled for 20.0 ms: 0.0-10.0 50.0-60.0\n"
+                                "    core 1 was stalled for 10.0 ms: 20.0-30.0\n"
+                                "LATE job: 200.0 ms, less 0.0 for the host, with a bound of 52"));
+  EXPECT_THAT(lateness.summary(), HasSubstr(R"("stolen_s": 12.0)"));
+}
+
 TEST_F(Progress, ABoundThatFallsBetweenTwoLooksIsCounted) {
   transfer(0, 1, 10).finished = from_seconds(10.1);
   EXPECT_EQ(punctuality().late, 0);
@@ -130,14 +146,19 @@ TEST(IdealSchedule, FirstContactTakesThreeRoundTrips) {
 }
 
 TEST(Lateness, NamesEachJobThatWasLateWithTheWorstFirst) {
+  const LateTransfer some{90 * millisecond, 15 * millisecond, 50 * millisecond};
+  const LateTransfer worst{150 * millisecond, 0, 50 * millisecond};
   Lateness lateness;
-  lateness.add("some", {.late = 2, .worst_ratio = 1.5});
-  lateness.add("none", {.worst_ratio = 0.5});
-  lateness.add("worst", {.late = 1, .worst_ratio = 3});
+  lateness.add("some", {.judged = 10, .late = 2, .worst_ratio = 1.5, .latest = {some, some}});
+  lateness.add("none", {.saved_by_stalls = 4, .worst_ratio = 0.5, .stolen = 7 * second});
+  lateness.add("worst",
+               {.judged = 5, .late = 1, .worst_ratio = 3, .latest = {worst}, .stolen = second});
   EXPECT_EQ(lateness.total(), 3);
-  EXPECT_EQ(lateness.worst_ratio(), 3);
-  EXPECT_EQ(lateness.by_job(),
-            R"("worst": {"late": 1, "worst": 3.00}, "some": {"late": 2, "worst": 1.50})");
+  EXPECT_EQ(lateness.summary(),
+            R"("late": 3, "worst_late_ratio": 3.00, "judged": 15, "saved_by_host": 4, )"
+            R"("stolen_s": 7.0, "late_by_job": {"worst": {"late": 1, "worst": 3.00, )"
+            R"("raw_ms": 150.0, "subtracted_ms": 0.0, "bound_ms": 50.0}, "some": {"late": 2, )"
+            R"("worst": 1.50, "raw_ms": 90.0, "subtracted_ms": 15.0, "bound_ms": 50.0}})");
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 """What the checker must know of the host to judge promise 5: its raw speeds, and its stalls."""
 
+import os
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
 from job import Job, run
 
@@ -16,12 +18,21 @@ PROFILES = {
 }
 
 
+def stolen_seconds(cores):
+    """For how long in all the hypervisor has kept those cores waiting."""
+    names = {f"cpu{core}" for core in cores}
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    return sum(int(row[8]) for row in rows if row[0] in names) / os.sysconf("SC_CLK_TCK")
+
+
 class Host:
     """Measures raw TCP between two namespaces when it is made, so make it before any job starts."""
 
     def __init__(self, build, records, cores):
         self.probe = build / "tests/faults-host-probe"
         self.stall_log = records / "stalls.log"
+        self.cores = cores
+        self.stolen_before = stolen_seconds(cores)
         pair = Job(build, records / "probe", 2, 1, cores)
         try:
             pair.make_network()
@@ -51,6 +62,7 @@ class Host:
             f"network-rate {min(self.tcp_rate, bits / 8):.0f}",
             f"copy-rate {self.copy_rate:.0f}",
             f"round-trip {self.round_trip + 2 * one_way:.6f}",
+            f"stolen {stolen_seconds(self.cores) - self.stolen_before:.2f}",
         ]
         # The last piece is empty, or a line that is still being written.
         for stall in self.stall_log.read_text().split("\n")[:-1]:
