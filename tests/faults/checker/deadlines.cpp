@@ -12,7 +12,8 @@ bool surely_cut_off(const History& history, const Entry& entry, const Fault& fau
   const Time margin = fault.margin + history.tolerances.skew;
   const bool total =
       fault.cuts() || fault.what == What::kill_machine || fault.what == What::stop_machine;
-  return total && entry.posted > fault.start + margin && entry.finished < fault.end - margin;
+  const Time onset = std::max(fault.margin, fault.onset) + history.tolerances.skew;
+  return total && entry.posted > fault.start + onset && entry.finished < fault.end - margin;
 }
 
 /// Such a message may be received whether or not the leaver's successor has been acknowledged.

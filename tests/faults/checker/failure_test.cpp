@@ -1,5 +1,5 @@
 // Promises 4 and 5. Each test passes a history, doctors it, and names the check that must fail.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "faults/story.hpp"
 
@@ -145,6 +145,15 @@ TEST_F(Failure, NothingSucceedsAcrossACut) {
   EXPECT_EQ(failures(), "");
   send(0, 1, 11);
   EXPECT_EQ(failures(), "false-success");
+}
+
+TEST_F(Failure, NothingSucceedsAtAStoppedMachineFromTheOnsetToTheEnd) {
+  fault("10 12 stop-machine 1 margin=0.001 onset=0.1");
+  call(0, Kind::read, 1, 10.09, 10.095);
+  EXPECT_THAT(failures(), testing::Not(testing::HasSubstr("false-success")));
+  call(0, Kind::read, 1, 10.11, 10.115);
+  call(0, Kind::read, 1, 11.98, 11.99);
+  EXPECT_EQ(verdict({}).by_check().at("false-success").count, 2);
 }
 
 TEST_F(Failure, NothingSucceedsBeforeTheReturnIsAcknowledged) {

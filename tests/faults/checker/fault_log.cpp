@@ -37,6 +37,8 @@ Fault read_fault(const std::string& line) {
   for (std::string word; words >> word;) {
     if (word.starts_with("margin=")) {
       fault.margin = from_seconds(std::stod(word.substr(word.find('=') + 1)));
+    } else if (word.starts_with("onset=")) {
+      fault.onset = from_seconds(std::stod(word.substr(word.find('=') + 1)));
     } else if (word.starts_with("woken=") && fault.what == What::kill_machine) {
       fault.woken = from_seconds(std::stod(word.substr(word.find('=') + 1)));
     } else {

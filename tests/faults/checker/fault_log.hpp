@@ -1,6 +1,6 @@
 // The fault log: a plain file with one fault on each line, as tests/faults/README.md describes.
 //
-//     START END WHAT TARGETS [OTHERS] [margin=SECONDS] [woken=TIME] [# comment]
+//     START END WHAT TARGETS [OTHERS] [margin=SECONDS] [onset=SECONDS] [woken=TIME] [# comment]
 #pragma once
 
 #include <istream>
@@ -46,6 +46,8 @@ struct Fault {
   std::vector<int> targets;  ///< Ranks or machines, sorted.
   std::vector<int> others;   ///< The far side of a network fault. If empty, all other machines.
   Time margin = 0;           ///< It was surely in force except this close to its start and end.
+  /// A stop was seen to hold every thread this long after its start. Until then they may have run.
+  Time onset = 0;
   /// A machine that counts as killed was only paused, and ran on from this time as a zombie.
   Time woken = never;
 

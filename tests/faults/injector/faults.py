@@ -7,7 +7,7 @@ import subprocess
 import threading
 import time
 
-from job import run, send_signal
+from job import can_run, run, send_signal
 
 _table_numbers = itertools.count()
 # Seconds. The injector that oversleeps by more can't vouch for the times in its log.
@@ -57,6 +57,11 @@ class Fault:
     def begin(self):
         raise NotImplementedError
 
+    def await_onset(self, start):
+        """If the fault may not be in force when `begin` returns, returns how long after
+        `start` it was seen to be."""
+        return None
+
     def end(self):
         pass
 
@@ -72,12 +77,15 @@ class Fault:
         start = self.await_moment()
         self.begin()
         begun = time.time()
-        overslept = max(overslept, sleep_until(start + self.seconds - self.lead))
+        onset = self.await_onset(start)
+        overslept = max(overslept, onset or 0, sleep_until(start + self.seconds - self.lead))
         ending = time.time()
         self.end()
         ended = time.time()
         sides = [",".join(map(str, side)) for side in (self.targets, self.others) if side]
         sides += self.follow_up()
+        if onset is not None:
+            sides.append(f"onset={onset:.4f}")
         margin = max(begun - start, ended - ending)
         until = "never" if self.permanent else f"{ended:.4f}"
         with open(self.job.folder / "faults.log", "a") as log:
@@ -110,6 +118,13 @@ class Kill(Signal):
 class Stop(Signal):
     def begin(self):
         send_signal(self.processes, signal.SIGSTOP)
+
+    def await_onset(self, start):
+        """A process runs on until the one thread that got the signal has had a core."""
+        for process in self.processes:
+            while can_run(process) and time.time() - start <= LONGEST_OVERSLEEP:
+                time.sleep(0.0002)
+        return time.time() - start
 
     def end(self):
         send_signal(reversed(self.processes), signal.SIGCONT)

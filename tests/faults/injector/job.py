@@ -32,6 +32,16 @@ def read_process_file(process, name):
         return b""
 
 
+def can_run(process):
+    """Whether any thread of it is running, or in a sleep from which it would run on."""
+    threads = Path(f"/proc/{process}/task")
+    try:
+        stats = [read_process_file(process, f"task/{each}/stat") for each in os.listdir(threads)]
+    except OSError:
+        return False
+    return any(stat.rpartition(b") ")[2][:1] in (b"R", b"S") for stat in stats)
+
+
 @dataclass
 class Machine:
     index: int
