@@ -8,7 +8,7 @@ find_package(CLI11 REQUIRED)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
-foreach(part client checker)
+foreach(part client checker probe)
   file(GLOB sources CONFIGURE_DEPENDS ${part}/*.cpp)
   list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cpp$")
   add_library(faults_${part} STATIC ${sources})
@@ -19,11 +19,9 @@ foreach(part client checker)
 endforeach()
 
 add_executable(faults-stop-before-copy injector/stop_before_copy.cpp)
-add_executable(faults-host-probe injector/host_probe.cpp)
-target_link_libraries(faults-host-probe PRIVATE Threads::Threads)
 add_library(faults-wrong-clock MODULE injector/wrong_clock.cpp)
 
-orrery_tests(faults faults_checker faults_client)
+orrery_tests(faults faults_checker faults_client faults_probe)
 add_test(NAME TeamChecker.FindsPlantedViolations
          COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/injector/team_checker_test.py)
 set_tests_properties(TeamChecker.FindsPlantedViolations PROPERTIES LABELS faults)

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <stdexcept>
 #include <string>
+
+#include "faults/spans.hpp"
 
 namespace orrery::faults {
 namespace {
@@ -15,20 +18,11 @@ Time read_time(std::istream& log) {
   return from_seconds(seconds);
 }
 
-/// The parts of `spans` that lie within `window`.
-std::vector<Span> clip(const std::vector<Span>& spans, Span window) {
-  std::vector<Span> parts;
-  for (auto span = std::ranges::upper_bound(spans, window.start, {}, &Span::end);
-       span != spans.end() && span->start < window.end; ++span) {
-    parts.push_back({std::max(span->start, window.start), std::min(span->end, window.end)});
-  }
-  return parts;
-}
-
-Time length_of(const std::vector<Span>& spans) {
-  Time sum = 0;
-  for (const Span span : spans) sum += span.end - span.start;
-  return sum;
+std::set<Party> parties_of(const Ends& ends) {
+  return {{false, ends[0].rank},
+          {false, ends[1].rank},
+          {true, ends[0].machine},
+          {true, ends[1].machine}};
 }
 
 std::string line_for(const std::string& subject, const std::vector<Span>& spans, Span window) {
@@ -50,10 +44,25 @@ Time HostLog::stalled_within(Span span) const {
   return most;
 }
 
-std::string HostLog::describe(Span span) const {
+Time HostLog::held_within(Span span, const Ends& ends) const {
+  std::vector<Span> parts;
+  for (const Party party : parties_of(ends)) {
+    if (!holds.contains(party)) continue;
+    std::ranges::copy(clip(holds.at(party), span), std::back_inserter(parts));
+  }
+  return length_of(unite(std::move(parts)));
+}
+
+std::string HostLog::describe(Span span, const Ends& ends) const {
   std::string text;
   for (const auto& [core, spans] : stalls) {
     text += line_for(fmt::format("core {} was stalled", core), spans, span);
+  }
+  for (const Party party : parties_of(ends)) {
+    if (!holds.contains(party)) continue;
+    const auto subject =
+        fmt::format("{} {} was held", party.is_agent ? "agent" : "rank", party.number);
+    text += line_for(subject, holds.at(party), span);
   }
   return text;
 }
@@ -71,6 +80,8 @@ HostLog read_host_log(std::istream& log) {
       host.stolen = read_time(log);
     } else if (int core = 0; word == "stall" && log >> core) {
       host.stalls[core].push_back({read_time(log), read_time(log)});
+    } else if (int number = 0; (word == "held-rank" || word == "held-agent") && log >> number) {
+      host.holds[{word == "held-agent", number}].push_back({read_time(log), read_time(log)});
     } else {
       log.setstate(std::ios::failbit);
     }
@@ -79,6 +90,7 @@ HostLog read_host_log(std::istream& log) {
   if (host.network_rate <= 0 || host.copy_rate <= 0) {
     throw std::runtime_error("the host log lacks a rate");
   }
+  for (auto& [party, spans] : host.holds) spans = unite(std::move(spans));
   return host;
 }
 

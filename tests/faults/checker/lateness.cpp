@@ -56,10 +56,12 @@ std::string Lateness::summary() const {
                                  to_ms(worst.subtracted), to_ms(worst.bound)));
   }
   return fmt::format(R"("late": {}, "worst_late_ratio": {:.2f}, "judged": {}, )"
-                     R"("saved_by_host": {}, "stolen_s": {:.1f}, "late_by_job": {{{}}})",
+                     R"("saved_by_host": {}, "saved_by_holds": {}, )"
+                     R"("stolen_s": {:.1f}, "late_by_job": {{{}}})",
                      total(), jobs_.empty() ? 0 : jobs_.front().punctuality.worst_ratio,
                      sum_of(&Punctuality::judged), sum_of(&Punctuality::saved_by_stalls),
-                     to_seconds(stolen), fmt::join(by_job, ", "));
+                     sum_of(&Punctuality::saved_by_holds), to_seconds(stolen),
+                     fmt::join(by_job, ", "));
 }
 
 std::size_t Lateness::sum_of(std::size_t Punctuality::*count) const {

@@ -85,6 +85,12 @@ Time next_outage(const History& history, const Transfer& transfer, Time time) {
                   history.outages(*transfer.send.life, life->header.rank).next_start(time));
 }
 
+Ends ends_of(const History& history, const Transfer& transfer) {
+  const auto [life, entry] = transfer.operation;
+  return {history.place(life->rank()),
+          history.place(transfer.send ? transfer.send.life->rank() : entry->peer.value)};
+}
+
 /// A transfer that the promise covers.
 struct Timing {
   const Transfer* transfer;
@@ -107,7 +113,8 @@ LateTransfer describe(const History& history, const HostLog& host, const Timing&
   for (const Located located : {timing.transfer->send, timing.transfer->operation}) {
     if (located) evidence += "\n    " + describe(located, history.origin());
   }
-  return {timing.raw(), timing.subtracted, timing.bound, evidence + host.describe(timing.span)};
+  evidence += host.describe(timing.span, ends_of(history, *timing.transfer));
+  return {timing.raw(), timing.subtracted, timing.bound, evidence};
 }
 
 /// Adds the transfer to `result`. Returns nothing if it is set apart.
@@ -126,12 +133,17 @@ std::optional<Timing> judge(const History& history, const HostLog& host, const T
   // An outage that comes after the bound is no excuse, but the time from then on isn't counted.
   const Time end = std::min(finish.start, outage);
   const bool over = end > start + bound;
-  const Timing timing{&transfer, {start, end}, bound, over ? host.stalled_within({start, end}) : 0};
+  // The holds show what stalls in turn did to the transfer's own threads. They miss a stall that
+  // delayed a timer or the kernel's work, which one core's stalls stand for. The two never add up.
+  const Time stalled = over ? host.stalled_within({start, end}) : 0;
+  const Time held = over ? host.held_within({start, end}, ends_of(history, transfer)) : 0;
+  const Timing timing{&transfer, {start, end}, bound, std::max(stalled, held)};
   if (timing.is_late()) {
     ++result.late;
     ++result.late_by_second[(start - history.origin()) / second];
   }
   result.saved_by_stalls += over && !timing.is_late();
+  result.saved_by_holds += timing.raw() - stalled > bound && !timing.is_late();
   result.unsure += !over && finish.end > start + bound;
   result.worst_ratio = std::max(result.worst_ratio, timing.ratio());
   return timing;

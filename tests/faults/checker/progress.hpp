@@ -31,6 +31,8 @@ struct Punctuality {
   std::map<Time, std::size_t> late_by_second;
   /// Of the judged: would be late, but for a stall of the host.
   std::size_t saved_by_stalls = 0;
+  /// Of those: the stalls of no single core would have saved them.
+  std::size_t saved_by_holds = 0;
   /// Of the judged: the bound fell between two looks, so they may have been late.
   std::size_t unsure = 0;
   double worst_ratio = 0;

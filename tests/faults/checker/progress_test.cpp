@@ -105,6 +105,44 @@ TEST_F(Progress, TheStallsOfOneCoreAreSubtractedAndCounted) {
   EXPECT_THROW(std::ignore = punctuality("stall 0 soon\n"), std::runtime_error);
 }
 
+/// Four cores that stall in turn, for 20 ms each.
+constexpr const char* stalls_in_turn =
+    "stall 0 10 10.02\nstall 1 10.02 10.04\nstall 2 10.04 10.06\nstall 3 10.06 10.08\n";
+
+TEST_F(Progress, StallsInTurnAreSubtractedOnlyWhereTheyHeldTheTransfersOwnThreads) {
+  end_at(transfer(0, 1, 10), 10.11);
+  const auto with = [&](const std::string& holds) { return punctuality(stalls_in_turn + holds); };
+  EXPECT_EQ(with("").late, 1);
+  EXPECT_EQ(with("held-rank 2 10 10.08\nheld-agent 2 10 10.08\n").late, 1);
+  const Punctuality result = with(
+      "held-rank 0 10 10.015\nheld-agent 0 10.02 10.035\n"
+      "held-agent 1 10.04 10.055\nheld-rank 1 10.06 10.075\n");
+  EXPECT_EQ(result.late, 0);
+  EXPECT_EQ(result.saved_by_stalls, 1);
+  EXPECT_EQ(result.saved_by_holds, 1);
+}
+
+TEST_F(Progress, ATransferThatIsLateBesidesItsHoldsIsCaught) {
+  // Its bound is 56 ms, and its threads are held for 80.
+  Entry& got = transfer(0, 1, 10);
+  const std::string log =
+      stalls_in_turn + std::string("held-rank 0 10 10.04\nheld-agent 1 10.04 10.08\n");
+  end_at(got, 10.135);
+  EXPECT_EQ(punctuality(log).late, 0);
+  end_at(got, 10.137);
+  EXPECT_EQ(punctuality(log).late, 1);
+}
+
+TEST_F(Progress, NoTimeIsSubtractedTwiceOrFromOutsideTheTransfer) {
+  end_at(call(0, Kind::read, 1, 10, 10.01), 10.1);
+  const Punctuality result = punctuality(
+      "stall 0 10.05 10.07\nheld-rank 0 10.01 10.03\nheld-rank 0 9 10.02\nheld-agent 1 10 10.03\n"
+      "held-rank 1 10.1 11\n");
+  ASSERT_EQ(result.late, 1);
+  EXPECT_NEAR(result.latest[0].subtracted, 30 * millisecond, microsecond);
+  EXPECT_THAT(result.latest[0].evidence, HasSubstr("rank 0 was held for 30.0 ms: 0.0-30.0"));
+}
+
 TEST_F(Progress, EachLateTransferComesWithItsEvidence) {
   end_at(transfer(0, 1, 10), 10.1);
   end_at(transfer(0, 1, 20), 20.2);
@@ -150,12 +188,15 @@ TEST(Lateness, NamesEachJobThatWasLateWithTheWorstFirst) {
   const LateTransfer worst{150 * millisecond, 0, 50 * millisecond};
   Lateness lateness;
   lateness.add("some", {.judged = 10, .late = 2, .worst_ratio = 1.5, .latest = {some, some}});
-  lateness.add("none", {.saved_by_stalls = 4, .worst_ratio = 0.5, .stolen = 7 * second});
+  lateness.add(
+      "none",
+      {.saved_by_stalls = 4, .saved_by_holds = 1, .worst_ratio = 0.5, .stolen = 7 * second});
   lateness.add("worst",
                {.judged = 5, .late = 1, .worst_ratio = 3, .latest = {worst}, .stolen = second});
   EXPECT_EQ(lateness.total(), 3);
   EXPECT_EQ(lateness.summary(),
             R"("late": 3, "worst_late_ratio": 3.00, "judged": 15, "saved_by_host": 4, )"
+            R"("saved_by_holds": 1, )"
             R"("stolen_s": 7.0, "late_by_job": {"worst": {"late": 1, "worst": 3.00, )"
             R"("raw_ms": 150.0, "subtracted_ms": 0.0, "bound_ms": 50.0}, "some": {"late": 2, )"
             R"("worst": 1.50, "raw_ms": 90.0, "subtracted_ms": 15.0, "bound_ms": 50.0}})");

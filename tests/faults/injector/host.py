@@ -29,7 +29,7 @@ class Host:
     """Measures raw TCP between two namespaces when it is made, so make it before any job starts."""
 
     def __init__(self, build, records, cores):
-        self.probe = build / "tests/faults-host-probe"
+        self.probe = build / "tests/faults-probe"
         self.stall_log = records / "stalls.log"
         self.cores = cores
         self.stolen_before = stolen_seconds(cores)
@@ -56,7 +56,7 @@ class Host:
                 yield
 
     def describe(self, job, network):
-        """Writes the job's `host.log`, with the stalls so far of the cores that it may use."""
+        """Writes the job's `host.log`, with the stalls so far of its cores, and its holds."""
         one_way, bits = PROFILES[network]
         lines = [
             f"network-rate {min(self.tcp_rate, bits / 8):.0f}",
@@ -64,8 +64,15 @@ class Host:
             f"round-trip {self.round_trip + 2 * one_way:.6f}",
             f"stolen {stolen_seconds(self.cores) - self.stolen_before:.2f}",
         ]
+        # A host that has been replaced is left out, lest a zombie's holds excuse its successor.
+        machines = {str(machine.inode): machine.index for machine in job.machines}
         # The last piece is empty, or a line that is still being written.
-        for stall in self.stall_log.read_text().split("\n")[:-1]:
-            if int(stall.split()[0]) in job.cores:
-                lines.append(f"stall {stall}")
+        for line in self.stall_log.read_text().split("\n")[:-1]:
+            what, where, rest = line.split(" ", 2)
+            if what == "stall" and int(where) in job.cores:
+                lines.append(line)
+            elif what == "agent" and where in machines:
+                lines.append(f"held-agent {machines[where]} {rest}")
+            elif what == "rank" and where in machines:
+                lines.append(f"held-rank {rest}")
         (job.folder / "host.log").write_text("\n".join(lines) + "\n")

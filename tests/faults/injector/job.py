@@ -52,6 +52,8 @@ class Machine:
     launcher: subprocess.Popen = None
     # It has lost power, and nothing takes its place.
     gone: bool = False
+    # Of its namespace.
+    inode: int = None
 
     @property
     def host(self):
@@ -195,6 +197,7 @@ class Job:
         )
         run("ip", "-netns", self.switch, "-batch", "-", text=wiring)
         for machine in machines:
+            machine.inode = os.stat(f"/run/netns/{machine.namespace}").st_ino
             setup = f"link set lo up\naddress add {machine.host}/24 dev eth0\nlink set eth0 up\n"
             run("ip", "-netns", machine.namespace, "-batch", "-", text=setup)
 

@@ -1,10 +1,10 @@
 // Measures the host for promise 5, without Orrery.
 //
-//     faults-host-probe link NAMESPACE NAMESPACE ADDRESS
+//     faults-probe link NAMESPACE NAMESPACE ADDRESS
 //         Prints raw TCP's bytes a second from the first network namespace to ADDRESS in the
 //         second, a raw copy's bytes a second, and TCP's round trip in seconds.
-//     faults-host-probe stalls
-//         Prints "CORE START END" whenever the host runs nothing on a core, until stdin is closed.
+//     faults-probe stalls
+//         Prints when the host runs nothing on a core, and whom that holds up, as stalls.hpp says.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <netinet/tcp.h>
@@ -21,16 +21,14 @@
 #include <thread>
 #include <vector>
 
+#include "faults/probe/stalls.hpp"
+
 namespace {
 
-using namespace std::chrono_literals;
 using Clock = std::chrono::system_clock;
 
 /// Larger than the caches, as the client's buffers are in sum.
 constexpr std::size_t block_bytes = 256 << 20;
-constexpr auto sleeper_period = 2ms;
-/// A timer that fires less late than this shows no stall.
-constexpr auto shortest_stall = 1ms;
 
 void require(bool condition, const char* what) {
   if (condition) return;
@@ -101,36 +99,6 @@ void measure_link(const char* near_space, const char* far_space, const char* far
   std::printf("%.0f %.0f %.6f\n", block_bytes / transfer, block_bytes / copy, round_trip);
 }
 
-/// No ordinary thread can keep a real-time one from its core, so only the host makes it late.
-void sleep_on(const std::stop_token& stop, int core) {
-  cpu_set_t only{};
-  CPU_SET(core, &only);
-  const sched_param priority{.sched_priority = 50};
-  require(::sched_setaffinity(0, sizeof only, &only) == 0 &&
-              ::sched_setscheduler(0, SCHED_FIFO, &priority) == 0,
-          "no real-time sleeper, so no stall of the host is subtracted");
-  while (!stop.stop_requested()) {
-    const auto due = Clock::now() + sleeper_period;
-    std::this_thread::sleep_for(sleeper_period);
-    const auto woken = Clock::now();
-    if (woken < due + shortest_stall) continue;
-    std::printf("%d %.4f %.4f\n", core, in_seconds(due.time_since_epoch()),
-                in_seconds(woken.time_since_epoch()));
-  }
-}
-
-void report_stalls() {
-  std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
-  cpu_set_t allowed{};
-  ::sched_getaffinity(0, sizeof allowed, &allowed);
-  std::vector<std::jthread> sleepers;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed)) sleepers.emplace_back(sleep_on, core);
-  }
-  while (std::getchar() != EOF) {
-  }
-}
-
 }  // namespace
 
 int main(int count, char** arguments) {
@@ -138,7 +106,7 @@ int main(int count, char** arguments) {
   if (command == "link" && count == 5) {
     measure_link(arguments[2], arguments[3], arguments[4]);
   } else if (command == "stalls") {
-    report_stalls();
+    orrery::faults::report_stalls();
   } else {
     return 2;
   }
