@@ -1,8 +1,8 @@
 find_package(CLI11 REQUIRED)
 
 # The simulation runs on the protocol as it is, and on a copy with shortcuts planted in it.
-add_library(team_simulation OBJECT sim/checker.cpp sim/faults.cpp sim/process.cpp sim/world.cpp
-                                   sim/main.cpp)
+add_library(team_simulation OBJECT sim/checker.cpp sim/faults.cpp sim/meter.cpp sim/process.cpp
+                                   sim/world.cpp sim/main.cpp)
 target_include_directories(team_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(team_simulation PRIVATE orrery_team_protocol CLI11::CLI11)
 include(sim/Shortcuts.cmake)

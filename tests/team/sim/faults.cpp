@@ -65,6 +65,12 @@ void Faults::plan_kills(Duration length) {
   lasts_until(Instant{} + length);
 }
 
+void Faults::lose_machine(int machine) {
+  const auto ranks = ranks_where([&](int at) { return world_.places[at].machine == machine; });
+  for (const Rank rank : ranks) world_.process(rank).kill();
+  review_everywhere(ranks, 0s, 1ms);
+}
+
 bool Faults::are_over() const {
   return world_.timeline.now() >= calm_from_;
 }

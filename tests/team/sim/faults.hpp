@@ -30,6 +30,8 @@ class Faults {
   void plan_recurring();
   /// Kills a rank at random every 2 s for that long. Each is started again at once.
   void plan_kills(Duration length);
+  /// Kills its ranks for good, which everybody knows at once.
+  void lose_machine(int machine);
   [[nodiscard]] bool are_over() const;
   /// When the last passing fault has ended, and every failure detector knows that.
   [[nodiscard]] Instant calm_from() const { return calm_from_; }

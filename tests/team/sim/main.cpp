@@ -14,12 +14,14 @@ int main(int argument_count, char** arguments) {
   app.add_option("--first", first, "The first seed");
   app.add_option("--seeds", seeds, "How many");
   app.add_option("--machines", options.machines, "Exactly this many, whatever the seed");
+  app.add_option("--ranks", options.ranks, "Exactly this many on each machine");
   app.add_option("--most-machines", options.most_machines)->check(CLI::Range(2, 100'000));
   app.add_option("--shortcut", shortcut, "For simulate_team_with_shortcuts: which one to take");
   app.add_option("--most-violations", most_violations, "Stop after this many");
   app.add_flag("--recurring", options.recurring, "Begin with a run of outages or revocations");
   app.add_flag("--kills", options.kills,
                "Many kills with no checkpoint between, and no other fault");
+  app.add_flag("--costs", options.costs, "Count the messages of a start and of one recovery");
   app.add_flag("--verbose", options.verbose, "Print the faults and views");
   CLI11_PARSE(app, argument_count, arguments);
 

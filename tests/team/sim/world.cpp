@@ -13,7 +13,8 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
   const int racks = random.one_in(3) ? random.between(1, machine_count) : 0;
   for (int machine = 0; machine < machine_count; ++machine) {
     const int rack = racks > 0 ? random.below(racks) : machine;
-    places.insert(places.end(), random.between(1, most_ranks), {machine, rack});
+    const int ranks = options.ranks > 0 ? options.ranks : random.between(1, most_ranks);
+    places.insert(places.end(), ranks, {machine, options.costs ? machine : rack});
   }
   shape.slots = size() - (random.one_in(3) ? 0 : random.below(size() * 2 / 3 + 1));
   shape.fewest_slots = random.one_in(3) ? shape.slots : random.between(1, shape.slots);
@@ -24,12 +25,21 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
   transfer_time_ = random.one_of<Duration>({1ms, 100ms, 2s});
   lands_late_ = random.one_in(2);
   encodes_ = size() < 20 && random.one_in(8);
+  if (options.costs) {
+    meter_.emplace(*this);
+    const auto spares = std::ranges::count(places, machine_count - 1, &Place::machine);
+    shape.slots = shape.fewest_slots = size() - spares;
+    shape.copies = 3;
+    step_time = 2s;
+    transfer_time_ = 1ms;
+  }
   timeline.trace("{} ranks on {} machines, {} to {} slots, {} copies", size(), machine_count,
                  shape.fewest_slots, shape.slots, shape.copies);
 
   founding_ = View::founding(size());
   current_.resize(size());
   for (Rank rank; rank.value < size(); ++rank.value) start_process(rank);
+  if (options.costs) return;
   if (options.kills) {
     step_time = 50s;
     last_step = 1;
@@ -47,6 +57,7 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
 }
 
 void World::run() {
+  if (meter_) return meter_->run();
   const auto is_busy = [](const Process* process) { return process->alive(); };
   while (std::ranges::any_of(current_, is_busy) || !faults.are_over()) {
     timeline.run_for(1s);
@@ -79,7 +90,8 @@ void World::send(Process& from, Rank to, Message message) {
     message = std::move(*decoded);
   }
   const auto deliver = [&](Message copy) {
-    const Duration delay = faults.delays_message() ? random.up_to(8s) : random.up_to(latency_);
+    const Duration delay = meter_ ? meter_->carry(from.rank(), to, encode(copy).size())
+                                  : random.up_to(faults.delays_message() ? 8s : latency_);
     timeline.after(delay, [this, source = from.rank(), to, body = std::move(copy)] {
       process(to).deliver(source, body);
     });

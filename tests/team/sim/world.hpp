@@ -6,16 +6,19 @@
 #include "sim/world/timeline.hpp"
 #include "team/sim/checker.hpp"
 #include "team/sim/faults.hpp"
+#include "team/sim/meter.hpp"
 #include "team/sim/process.hpp"
 
 namespace orrery::team::sim {
 
 struct Options {
   int machines = 0;  ///< 0 leaves it to the seed, which mostly chooses a few.
+  int ranks = 0;     ///< Of each machine. 0 leaves it to the seed too.
   int most_machines = 500;
   bool verbose = false;
   bool recurring = false;  ///< Whether the faults come after a run of outages or of revocations.
   bool kills = false;      ///< Whether the faults are many kills with no checkpoint between.
+  bool costs = false;      ///< Whether to run the `Meter` in place of any faults.
 };
 
 struct Place {
@@ -56,6 +59,7 @@ class World {
   void finish_transfer(Process& from, Process& to, ShardId shard, std::uint32_t view);
 
   std::vector<Process*> current_;
+  std::optional<Meter> meter_;
   SharedView founding_;
   Duration latency_{};
   Duration transfer_time_{};
