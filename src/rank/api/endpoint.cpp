@@ -68,6 +68,7 @@ Result<Endpoint> rank::open_beside(const Job& job) {
   const Session& first = Handles::group_state(world).session();
   auto session = within_memory(Operation::join, [&] { return first.open_sibling(); });
   if (!session) return tl::unexpected(session.error());
+  (*session)->groups().ends_with_any_member = true;
   return Sibling(std::move(*session));
 }
 

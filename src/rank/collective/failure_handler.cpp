@@ -238,6 +238,12 @@ void close_collectives(GroupState& group) {
   const std::uint64_t blame = group.blame_to_pass_on();
   group.session().close_context(group.collective_context(), blame);
   if (!group.has_topology() || std::exchange(history.bade_farewell, true)) return;
+  // In a small group, a member whose own failure it is tells all. After a loss or a leave, each
+  // would tell every other, over links that nothing else needs.
+  if (group.session().groups().ends_with_any_member && size_of(group) == wire::GroupSize::small &&
+      history.broken_by != group.self()) {
+    return;
+  }
   const std::uint64_t value = wire::farewell_of(blame, size_of(group));
   found_memory_for([&] {
     for (const int neighbour : group.topology().neighbours())

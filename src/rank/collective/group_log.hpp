@@ -38,6 +38,9 @@ class GroupLog {
   /// The closed contexts whose blame is in doubt here, while its culprit could not be asked.
   std::set<Context>& in_doubt() { return in_doubt_; }
 
+  /// Whether the loss or leave of any member makes all the others leave, as in a team's generation.
+  bool ends_with_any_member = false;
+
   FreshContexts& fresh_contexts() { return fresh_contexts_; }
   SegmentTable& segments() { return segments_; }
   /// The queue that all equal groups share.
