@@ -13,10 +13,7 @@ namespace {
 
 using rank::error;
 
-/// The intervals between polls, for `busy_time` after any work and at other times.
-constexpr Duration busy_interval = 1ms;
-constexpr Duration idle_interval = 10ms;
-constexpr Duration busy_time = 20ms;
+constexpr Duration pause_without_memory = 10ms;
 constexpr Duration longest_counted_pause = 1s;
 /// How long a process that leaves waits for its last messages to be delivered.
 constexpr Duration parting_time = 500ms;
@@ -35,7 +32,11 @@ Environment environment_for(JobHost& host, const TeamPlan& plan) {
   const Group world = host.job().world();
   const Token token =
       host.job().restarted() ? Token{random_value<std::uint64_t>() | 2} : first_start;
-  const int rack = plan.rack >= 0 ? plan.rack : -1 - host.machine_of(world.rank());
+  std::vector<int> machines(world.size());
+  for (Rank rank; rank.value < world.size(); ++rank.value) {
+    machines[rank.value] = host.job().machine_of(rank);
+  }
+  const int rack = plan.rack >= 0 ? plan.rack : -1 - machines[world.rank().value];
   const bool follows_crash = std::getenv(wire::team_crashed_variable) != nullptr;
   return {.host = host,
           .self = {world.rank(), token, rack, plan.checkpoint_bytes, follows_crash},
@@ -43,7 +44,7 @@ Environment environment_for(JobHost& host, const TeamPlan& plan) {
                     static_cast<std::uint32_t>(plan.fewest_slots),
                     static_cast<std::uint32_t>(plan.copies)},
           .patience = std::min<Duration>(plan.patience, Duration::max() / 2),
-          .view = View::founding(world.size())};
+          .view = View::founding(std::move(machines))};
 }
 
 }  // namespace
@@ -74,7 +75,7 @@ void Driver::stop() {
     const Lock lock(mutex_);
     stopping_ = true;
     survives([&] { member_.leave(); });
-    poll_soon();
+    doze_.rouse();
   }
   thread_.join();
   const Lock lock(mutex_);
@@ -84,7 +85,7 @@ void Driver::stop() {
 Result<std::unique_ptr<Attempt>> Driver::next() {
   Lock lock(mutex_);
   if (last_given_ > 0 && member_.view()->number == last_given_) member_.revoke();
-  poll_soon();
+  doze_.rouse();
   progress_.wait(lock, [&] {
     return has_ended() ||
            (member_.view()->number > last_given_ && member_.checkpoints().restored());
@@ -111,14 +112,14 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   const Duration spread = attempt.cadence.spread_for_save_at(Clock::now());
   while (is_current(view) && !member_.checkpoints().can_save()) {
     attempt.endpoint->spread_saves_over({});
-    busy_until_ = now_ + busy_time;
+    doze_.rouse();
     progress_.wait(lock);
   }
   if (!is_current(view)) return revoked(view);
   // A save that has failed may be tried again, so the others are told only once it won't be.
   if (attempt.last_tried_step > attempt.last_step && label.step > attempt.last_tried_step) {
     member_.skip(attempt.last_tried_step);
-    poll_soon();
+    doze_.rouse();
   }
   attempt.last_tried_step = label.step;
   if (!is_readable) return error(Operation::group, Cause::bad_buffer);
@@ -146,7 +147,7 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   if (!survives([&] { member_.save(label); })) return error(Operation::group, rank::out_of_memory);
   publish_confirmed_step();
   attempt.last_step = label.step;
-  poll_soon();
+  doze_.rouse();
   return {};
 }
 
@@ -197,7 +198,7 @@ void Driver::revoke(const View& view) {
   const Lock lock(mutex_);
   if (!is_current(view)) return;
   member_.revoke();
-  poll_soon();
+  doze_.rouse();
 }
 
 Ending Driver::outcome() {
@@ -205,23 +206,33 @@ Ending Driver::outcome() {
   return member_.outcome();
 }
 
+auto Driver::standing() const {
+  const Checkpoints& checkpoints = member_.checkpoints();
+  return std::tuple(member_.view()->number, member_.revoked(), has_ended(),
+                    checkpoints.confirmed_sequence(), checkpoints.held_count());
+}
+
 void Driver::run() {
+  sleep_in_waits();
   Lock lock(mutex_);
   std::optional<Instant> parted_by;
-  while (true) {
+  for (decltype(standing()) told; true; lock.lock()) {
     if (awaits_memory()) {
-      work_.wait_for(lock, idle_interval);
+      lock.unlock();
+      std::this_thread::sleep_for(pause_without_memory);
       continue;
     }
-    if (poll()) busy_until_ = now_ + busy_time;
-    progress_.notify_all();
+    doze_.begin_round();
+    const Duration interval = poll();
+    if (std::exchange(told, standing()) != standing()) progress_.notify_all();
     if (stopping_ && !member_.lingers() &&
         (member_.outcome() == Ending::running || member_.may_leave())) {
       parted_by = parted_by.value_or(now_ + parting_time);
       if (!host_.is_sending() || now_ >= *parted_by) return;
     }
-    const Duration interval = now_ < busy_until_ ? busy_interval : idle_interval;
-    work_.wait_for(lock, std::clamp(member_.deadline() - now_, busy_interval, interval));
+    const Duration until_due = std::max<Duration>(member_.deadline() - now_, 1ms);
+    lock.unlock();
+    if (interval > 0ms) doze_.sleep_for(std::min(interval, until_due));
   }
 }
 
@@ -234,12 +245,11 @@ bool Driver::awaits_memory() {
   return Clock::now() - *short_of_memory_since_ < patience_without_memory;
 }
 
-bool Driver::poll() {
+Duration Driver::poll() {
   const Instant before = std::exchange(polled_at_, Clock::now());
   now_ += std::min(polled_at_ - before, longest_counted_pause);
   member_.set_time(now_);
-  bool is_busy = false;
-  survives([&] { is_busy = host_.poll(member_); });
+  const bool has_polled = survives([&] { host_.poll(member_); });
   survives([&] { member_.tick(); });
   publish_confirmed_step();
   if (member_.checkpoints().mislabelled()) {
@@ -250,12 +260,7 @@ bool Driver::poll() {
         "a rank went on after its save had failed, while others had saved that step");
   }
   rank::found_memory_for([&] { reporter_.observe(member_, polled_at_, host_.trouble); });
-  return is_busy || host_.is_sending();
-}
-
-void Driver::poll_soon() {
-  busy_until_ = now_ + busy_time;
-  work_.notify_one();
+  return has_polled ? host_.time_to_next_poll(member_) : pause_without_memory;
 }
 
 void Driver::publish_confirmed_step() {

@@ -1,14 +1,15 @@
 // Runs one process's `Member` on a thread of its own, so that the process votes, relays and stores
 // copies while the application computes, and lets the application's thread wait for it.
 //
-// The thread sleeps between polls and never waits inside the library, where it would spin on the
-// application's core.
+// The thread sleeps until the job's endpoint has news. It can't also sleep on the generation's, so
+// it polls that while shards are on their way.
 #pragma once
 
 #include <condition_variable>
 #include <mutex>
 
 #include "orrery/team.hpp"
+#include "rank/api/doze.hpp"
 #include "rank/session/fork_guard.hpp"
 #include "team/job_host.hpp"
 #include "team/reports.hpp"
@@ -60,14 +61,15 @@ class Driver : public std::enable_shared_from_this<Driver> {
   /// Succeeds once every slot has recorded the agreement.
   Result<> reach(Attempt& attempt, Agreement& agreement);
   void run();
-  /// One round of the protocol. Returns whether more work is likely to follow soon.
-  bool poll();
+  /// One round of the protocol. Returns how long the next can wait, unless there is news.
+  Duration poll();
+  /// All that the application may be waiting for.
+  [[nodiscard]] auto standing() const;
   /// Whether the round is put off, as the heap has just run dry.
   bool awaits_memory();
   /// For a step of the member's. If that runs out of memory, the generation is revoked.
   template <typename Step>
   bool survives(Step step);
-  void poll_soon();
   void publish_confirmed_step();
   [[nodiscard]] bool is_current(const View& view) const;
   [[nodiscard]] bool has_ended() const { return stopping_ || member_.outcome() != Ending::running; }
@@ -78,10 +80,10 @@ class Driver : public std::enable_shared_from_this<Driver> {
   rank::ForkGuard fork_guard_;
   std::mutex mutex_;
   std::condition_variable progress_;  ///< For the application.
-  std::condition_variable work_;      ///< For the thread.
   QuietThread thread_;
   Rank self_;
   JobHost host_;
+  rank::Doze doze_{host_.job().world()};
   Member member_;
   Reporter reporter_;
   bool stopping_ = false;
@@ -91,7 +93,6 @@ class Driver : public std::enable_shared_from_this<Driver> {
   /// The protocol's clock leaves out long pauses of this process, which are nobody else's silence.
   Instant now_;
   Instant polled_at_ = Clock::now();
-  Instant busy_until_;
   std::optional<Instant> short_of_memory_since_;
 };
 

@@ -4,26 +4,37 @@
 
 namespace orrery::team {
 
-bool JobHost::poll(Member& member) {
-  const auto [messages, departed] = mailbox_.poll();
+void JobHost::poll(Member& member) {
   // A departure may be older than an event that tells of a successor, so it goes first.
-  for (const Rank rank : departed) member.suspect(rank);
-  const bool had_events = take_events(member);
-  for (const auto& [from, message] : messages) {
+  for (const Rank rank : mailbox_.finish_sends()) member.suspect(rank);
+  take_events(member);
+  for (const auto& [from, message] : mailbox_.receive()) {
     member.receive(from, message);
     if (const auto* confirmed = std::get_if<Confirmed>(&message.body)) {
       expected_shard_bytes_ = confirmed->shard_mebibytes * mebibyte;
     }
   }
   advance_transfers(member);
-  const bool is_preparing = keep_memory_ready(member);
+  is_preparing_ = keep_memory_ready(member);
   open_ahead(member);
   leavers_.remove_if([](Leaver& leaver) {
     if (!leaver.done) return false;
     leaver.thread.join();
     return true;
   });
-  return had_events || is_preparing || !messages.empty() || (current_ && current_->is_hurried());
+}
+
+/// A machine may have hundreds of these threads. So one that waits for a shard looks less and less
+/// often, which delays the shard by at most half of the time that it has taken anyway.
+Duration JobHost::time_to_next_poll(const Member& member) const {
+  constexpr Duration shortest = 1ms;
+  constexpr Duration longest_for_shards = 10ms;
+  constexpr Duration idle = 500ms;
+  if (mailbox_.has_more()) return {};
+  if (is_preparing_ || lacks_shard_) return shortest;
+  // Until a slot has saved, no checkpoint waits for the others' shards to reach it.
+  if (!current_ || !current_->has_transfers(!member.checkpoints().can_save())) return idle;
+  return std::clamp((Clock::now() - current_->last_active_at()) / 2, shortest, longest_for_shards);
 }
 
 void JobHost::leave() {
@@ -71,10 +82,8 @@ void JobHost::send_shard(Rank to, ShardId shard) {
   lacks_shard_ = true;
 }
 
-bool JobHost::take_events(Member& member) {
-  bool any = false;
+void JobHost::take_events(Member& member) {
   while (const auto event = job_.next_event()) {
-    any = true;
     const bool is_loss = event->change == PeerChange::lost;
     is_loss ? job_.give_up(*event) : job_.acknowledge(*event);
     if (event->rank == no_rank) continue;
@@ -85,7 +94,6 @@ bool JobHost::take_events(Member& member) {
       member.note_shortage();
     if (!is_loss) member.trust(event->rank);
   }
-  return any;
 }
 
 void JobHost::advance_transfers(Member& member) {

@@ -20,8 +20,10 @@ class JobHost final : public Host {
   JobHost(Job job, Group all_ranks, std::size_t checkpoint_bytes)
       : job_(std::move(job)), mailbox_(std::move(all_ranks)), checkpoint_bytes_(checkpoint_bytes) {}
 
-  /// Gives the member all that has happened. Returns whether more is likely to follow soon.
-  bool poll(Member& member);
+  /// Gives the member all that has happened.
+  void poll(Member& member);
+  /// For the work of which the job's endpoint brings no news.
+  [[nodiscard]] Duration time_to_next_poll(const Member& member) const;
   /// Leaves the present view and the job, and waits until that is done.
   void leave();
 
@@ -34,7 +36,6 @@ class JobHost final : public Host {
   std::string trouble;
 
   void send(Rank to, Message message) override;
-  [[nodiscard]] int machine_of(Rank rank) const override { return job_.machine_of(rank); }
   std::optional<Address> next_address() override;
   bool enter_view(const SharedView& view, bool as_member) override;
   void leave_view() override { retire(std::exchange(current_, {})); }
@@ -49,7 +50,7 @@ class JobHost final : public Host {
     std::atomic<bool> done = false;
   };
 
-  bool take_events(Member& member);
+  void take_events(Member& member);
   void advance_transfers(Member& member);
   bool keep_memory_ready(const Member& member);
   void open_ahead(const Member& member);
@@ -65,6 +66,7 @@ class JobHost final : public Host {
   std::shared_ptr<ViewEndpoint> next_;
   std::uint32_t opened_ahead_in_ = 0;  ///< The last view in which `next_` was opened early.
   bool lacks_shard_ = false;
+  bool is_preparing_ = false;
   std::list<Leaver> leavers_;
 };
 

@@ -31,29 +31,41 @@ void Mailbox::send(Rank to, const Message& message) {
   }
 }
 
-Mailbox::Delivery Mailbox::poll() {
-  Delivery delivery;
-  // A poll that has run out of memory may have lost one.
+Mailbox::Messages Mailbox::receive() {
+  Messages messages;
+  // A call that has run out of memory may have lost one.
   while (incoming_.size() < standing_receives) post({});
-  // The count is bounded since receives fail at once for as long as a loss is unacknowledged.
-  for (std::size_t left = standing_receives; left > 0 && incoming_.front().request.test(); --left) {
+  std::size_t fragments = 0;
+  // The successors of those that have failed get their turn. If they fail too, so would any more.
+  for (std::size_t failures = 0; failures < 2 * standing_receives &&
+                                 fragments < fragments_at_a_time &&
+                                 incoming_.front().request.test();) {
     Incoming incoming = std::move(incoming_.front());
     incoming_.pop_front();
     if (const auto fragment = incoming.request.wait(); fragment && fragment->peer != no_rank) {
-      take_fragment(*fragment, incoming.buffer, delivery);
+      take_fragment(*fragment, incoming.buffer, messages);
+      ++fragments;
+    } else {
+      ++failures;
     }
     post(std::move(incoming));
   }
+  has_more_ = fragments == fragments_at_a_time;
+  return messages;
+}
+
+std::vector<Rank> Mailbox::finish_sends() {
+  std::vector<Rank> departed;
   outgoing_.remove_if([&](Outgoing& outgoing) {
     for (; !outgoing.fragments.empty(); outgoing.fragments.pop_back()) {
       if (!outgoing.fragments.back().test()) return false;
       const auto sent = outgoing.fragments.back().wait();
-      if (!sent && sent.error().cause == Cause::peer_left) delivery.departed.push_back(outgoing.to);
+      if (!sent && sent.error().cause == Cause::peer_left) departed.push_back(outgoing.to);
     }
     if (--unfinished_[outgoing.to] == 0) unfinished_.erase(outgoing.to);
     return true;
   });
-  return delivery;
+  return departed;
 }
 
 void Mailbox::post(Incoming incoming) {
@@ -62,7 +74,7 @@ void Mailbox::post(Incoming incoming) {
 }
 
 void Mailbox::take_fragment(const Completion& fragment, std::span<const std::byte> buffer,
-                            Delivery& delivery) {
+                            Messages& messages) {
   Assembly& assembly = assemblies_[fragment.peer];
   if (fragment.immediate == 0) assembly = {fragment.incarnation, fragment.tag};
   if (assembly.sender == fragment.incarnation && assembly.tag == fragment.tag &&
@@ -70,7 +82,7 @@ void Mailbox::take_fragment(const Completion& fragment, std::span<const std::byt
     assembly.bytes.insert(assembly.bytes.end(), buffer.begin(), buffer.begin() + fragment.length);
     if (assembly.bytes.size() < length_in(assembly.tag)) return;
     if (auto message = decode(assembly.bytes, group_.size())) {
-      delivery.messages.emplace_back(fragment.peer, std::move(*message));
+      messages.emplace_back(fragment.peer, std::move(*message));
     }
   }
   assemblies_.erase(fragment.peer);

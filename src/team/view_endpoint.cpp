@@ -57,20 +57,21 @@ void ViewEndpoint::send(Rank to, ShardId id, SharedShard shard) {
   Outgoing& outgoing = outgoing_.emplace_back(Outgoing{peer(to), id, std::move(shard)});
   outgoing.requests.push_back(
       peers_.send(outgoing.to, tag_of(id), std::span(&outgoing.shard->header, 1)));
-  post_due_pieces(outgoing);
+  post_due_pieces(outgoing, false);
 }
 
 void ViewEndpoint::receive(Rank from, ShardId id) {
+  if (is_of_base(id)) last_active_at_ = Clock::now();
   Incoming& incoming = incoming_.emplace_back(Incoming{peer(from), id});
   incoming.requests.push_back(
       peers_.receive(incoming.from, tag_of(id), std::span(&incoming.header, 1)));
 }
 
 Result<std::vector<ViewEndpoint::Arrival>> ViewEndpoint::poll(ShardStore& store) {
-  is_behind_ = false;
   for (Outgoing& outgoing : outgoing_) {
-    if (const auto reaped = reap(outgoing.requests); !reaped) return tl::unexpected(reaped.error());
-    post_due_pieces(outgoing);
+    const auto reaped = reap(outgoing.requests);
+    if (!reaped) return tl::unexpected(reaped.error());
+    post_due_pieces(outgoing, *reaped > 0);
   }
   outgoing_.remove_if([](const Outgoing& outgoing) {
     return outgoing.requests.empty() && outgoing.posted == outgoing.shard->header.length;
@@ -84,6 +85,12 @@ Result<std::vector<ViewEndpoint::Arrival>> ViewEndpoint::poll(ShardStore& store)
     incoming = *complete ? incoming_.erase(incoming) : std::next(incoming);
   }
   return arrivals;
+}
+
+bool ViewEndpoint::has_transfers(bool counts_expected) const {
+  return !outgoing_.empty() || std::ranges::any_of(incoming_, [&](const Incoming& incoming) {
+    return counts_expected || incoming.shard != nullptr;
+  });
 }
 
 /// An address that can't be added gives `no_rank`, on which the transfer fails.
@@ -101,14 +108,14 @@ Tag ViewEndpoint::tag_of(ShardId id) const {
   return {sequence << 32 | id.slot};
 }
 
-void ViewEndpoint::post_due_pieces(Outgoing& outgoing) {
+void ViewEndpoint::post_due_pieces(Outgoing& outgoing, bool has_moved) {
   const std::size_t length = outgoing.shard->header.length;
   while (outgoing.posted < length) {
     if (!is_of_base(outgoing.id) && outgoing.posted > 0) {
       const double share = static_cast<double>(outgoing.posted) / static_cast<double>(length);
       if (Clock::now() - outgoing.started < share * spread_) return;
       if (outgoing.requests.size() >= pieces_while_saving) {
-        is_behind_ = true;
+        if (has_moved) last_active_at_ = Clock::now();
         return;
       }
     }
@@ -121,6 +128,7 @@ void ViewEndpoint::post_due_pieces(Outgoing& outgoing) {
 Result<bool> ViewEndpoint::advance(Incoming& incoming, ShardStore& store) {
   const auto reaped = reap(incoming.requests);
   if (!reaped) return tl::unexpected(reaped.error());
+  if (*reaped > 0 && is_of_base(incoming.id)) last_active_at_ = Clock::now();
   if (incoming.shard) {
     if (is_of_base(incoming.id)) pieces_in_flight_ -= *reaped;
   } else {

@@ -33,13 +33,18 @@ class ViewEndpoint {
   [[nodiscard]] const Group& group() const { return slots_; }
 
   /// The copies of a save, also those that have begun, are spread over this time.
-  void spread_saves_over(Duration time) { spread_ = time; }
+  void spread_saves_over(Duration time) {
+    spread_ = time;
+    last_active_at_ = Clock::now();
+  }
   void send(Rank to, ShardId id, SharedShard shard);
   void receive(Rank from, ShardId id);
   /// Advances the transfers, and returns the shards that are complete. Fails if any has failed.
   Result<std::vector<Arrival>> poll(ShardStore& store);
-  /// Whether pieces wait only for others to finish, so that `poll` should be called often.
-  [[nodiscard]] bool is_hurried() const { return is_behind_ || pieces_in_flight_ > 0; }
+  /// Whether any shard is on its way, or, if those count, has yet to set out.
+  [[nodiscard]] bool has_transfers(bool counts_expected) const;
+  /// When a transfer that somebody waits for was last begun, or has moved on.
+  [[nodiscard]] Instant last_active_at() const { return last_active_at_; }
 
  private:
   // A request is declared after its buffer, so that it is dropped first.
@@ -63,7 +68,7 @@ class ViewEndpoint {
   Rank peer(Rank rank_in_job);
   [[nodiscard]] Tag tag_of(ShardId id) const;
   [[nodiscard]] bool is_of_base(ShardId id) const { return id.checkpoint == view_->base.id; }
-  void post_due_pieces(Outgoing& outgoing);
+  void post_due_pieces(Outgoing& outgoing, bool has_moved);
   Result<bool> advance(Incoming& incoming, ShardStore& store);
 
   Endpoint endpoint_;
@@ -75,7 +80,7 @@ class ViewEndpoint {
   std::list<Incoming> incoming_;
   std::size_t pieces_in_flight_ = 0;  ///< Of the base, to this process.
   Duration spread_{};
-  bool is_behind_ = false;
+  Instant last_active_at_;
 };
 
 }  // namespace orrery::team

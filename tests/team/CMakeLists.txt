@@ -18,12 +18,17 @@ add_test(NAME TeamSimulation.ThreeLevels COMMAND simulate_team --seeds 1 --machi
 add_test(NAME TeamSimulation.Recurring COMMAND simulate_team --recurring --seeds 300 --most-machines 8)
 add_test(NAME TeamSimulation.LateHello COMMAND simulate_team --recurring --first 14230 --most-machines 8)
 add_test(NAME TeamSimulation.Kills COMMAND simulate_team --kills --seeds 200 --most-machines 8)
+add_test(NAME TeamSimulation.Speakers COMMAND simulate_team --speakers --seeds 500 --most-machines 20)
+add_test(NAME TeamSimulation.Costs COMMAND simulate_team --costs --machines 70 --ranks 32)
+add_test(NAME TeamSimulation.Duels COMMAND simulate_team --duels --seeds 2000 --most-machines 8)
+set_tests_properties(TeamSimulation.Speakers TeamSimulation.Costs TeamSimulation.Duels
+                     PROPERTIES LABELS sim)
 set_tests_properties(TeamSimulation.Seeds TeamSimulation.ThreeLevels TeamSimulation.Recurring
                      TeamSimulation.LateHello TeamSimulation.Kills PROPERTIES LABELS sim)
 foreach(shortcut IN LISTS shortcuts)
   add_test(NAME TeamSimulation.Catches.${shortcut}
            COMMAND simulate_team_with_shortcuts --seeds 20000 --most-machines 8 --most-violations 4
-                   --shortcut ${shortcut})
+                   --shortcut ${shortcut} ${options_of_${shortcut}})
   set_tests_properties(TeamSimulation.Catches.${shortcut} PROPERTIES LABELS sim
                        PASS_REGULAR_EXPRESSION "${symptom_of_${shortcut}}")
 endforeach()

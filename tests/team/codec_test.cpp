@@ -2,16 +2,29 @@
 
 #include <gmock/gmock.h>
 
+#include <cstring>
+#include <random>
+
 namespace orrery::team {
 namespace {
 
 constexpr int rank_count = 3;
 
+SharedView founding() {
+  return View::founding({0, 1, 2});
+}
+
+View small_view() {
+  View view = *founding();
+  view.number = 1;
+  view.holders = {{{0}, {1}}, {{1}, {2}}};
+  view.transfers = {{1, {0}, {2}}};
+  return view;
+}
+
 Message reply_with_a_view() {
-  auto view = std::make_shared<View>(*View::founding(rank_count));
-  view->holders = {{{0}, {1}}, {{1}, {2}}};
-  view->transfers = {{1, {0}, {2}}};
-  const Promise promise{.rank = {2}, .accepted = view, .held = {{{1, 2}, 1}}, .suspects = {{1}}};
+  const Promise promise{
+      .rank = {2}, .accepted = pack(small_view()), .held = {{{1, 2}, 1}}, .suspects = {{1}}};
   return {7, SweepReply{.path = {{{1}, 5}}, .promises = {promise, promise}, .acks = {{0}}}};
 }
 
@@ -21,7 +34,38 @@ TEST(TeamCodec, SendsASharedViewOnce) {
   EXPECT_EQ(encode(*decoded), encode(reply_with_a_view()));
   const auto& promises = std::get<SweepReply>(decoded->body).promises;
   EXPECT_EQ(promises.at(0).accepted, promises.at(1).accepted);
-  EXPECT_EQ(promises.at(0).accepted->participants.size(), 3);
+  EXPECT_EQ(unpack(promises.at(0).accepted, *founding())->participants.size(), 3);
+}
+
+TEST(TeamCodec, SendsOnlyWhatAViewHasChanged) {
+  constexpr int size = 1000;
+  std::mt19937_64 random(size);
+  View view = *View::founding(std::vector<int>(size));
+  view.number = 1;
+  for (View::Entry& entry : view.entries) {
+    entry.token = {random()};
+    std::ranges::generate(entry.address.bytes, [&] { return static_cast<std::byte>(random()); });
+    view.holders.push_back({{static_cast<int>(random() % size)}});
+  }
+  View next = view;
+  next.number = 2;
+  next.entries[7].token = {random()};
+  next.holders[9].push_back({7});
+  next.holders.pop_back();
+
+  const PackedView change = pack(next, &view);
+  EXPECT_LT(change->size(), 100);
+  const SharedView unpacked = unpack(change, view);
+  ASSERT_TRUE(unpacked);
+  EXPECT_EQ(unpacked->holders, next.holders);
+  EXPECT_EQ(std::memcmp(unpacked->entries.data(), next.entries.data(), size * sizeof(View::Entry)),
+            0);
+  EXPECT_FALSE(unpack(change, next));
+}
+
+TEST(TeamCodec, KeepsAProbeLong) {
+  const Probe probe{.padding = std::make_shared<std::vector<std::byte>>(20'000)};
+  EXPECT_GT(encode({1, probe}).size(), 20'000);
 }
 
 TEST(TeamCodec, RefusesAMessageThatIsCutShortOrFromALargerJob) {
@@ -32,17 +76,39 @@ TEST(TeamCodec, RefusesAMessageThatIsCutShortOrFromALargerJob) {
   EXPECT_FALSE(decode(bytes, rank_count - 1));
 }
 
-TEST(TeamCodec, ADamagedMessageNamesNoRankOutsideTheJob) {
-  const std::vector<std::byte> bytes = encode(reply_with_a_view());
+/// Each has one byte changed.
+std::vector<std::vector<std::byte>> damaged_copies_of(const std::vector<std::byte>& bytes) {
+  std::vector<std::vector<std::byte>> copies;
   for (std::size_t index = 0; index < bytes.size(); ++index) {
-    std::vector<std::byte> damaged = bytes;
-    damaged[index] = std::byte{0xf0};
-    const auto decoded = decode(damaged, rank_count);
-    if (!decoded) continue;
-    for (const Promise& promise : std::get<SweepReply>(decoded->body).promises) {
-      EXPECT_EQ(promise.rank, Rank{2});
-      EXPECT_EQ(promise.accepted->holders.at(1).at(1), Rank{2});
+    for (const int value : {0x00, 0x11, 0x7e, 0xf0}) {
+      copies.emplace_back(bytes)[index] = static_cast<std::byte>(value);
     }
+  }
+  return copies;
+}
+
+const auto is_in_the_job =
+    testing::Field(&Rank::value, testing::AllOf(testing::Ge(0), testing::Lt(rank_count)));
+
+TEST(TeamCodec, ADamagedMessageNamesNoRankOutsideTheJob) {
+  for (const auto& damaged : damaged_copies_of(encode(reply_with_a_view()))) {
+    const auto decoded = decode(damaged, rank_count);
+    const auto* reply = decoded ? std::get_if<SweepReply>(&decoded->body) : nullptr;
+    if (reply == nullptr) continue;
+    EXPECT_THAT(reply->acks, testing::Each(is_in_the_job));
+    for (const Promise& promise : reply->promises) {
+      EXPECT_THAT(promise.rank, is_in_the_job);
+      EXPECT_THAT(promise.suspects, testing::Each(is_in_the_job));
+    }
+  }
+}
+
+TEST(TeamCodec, ADamagedViewNamesNoRankOutsideTheJob) {
+  for (const auto& damaged : damaged_copies_of(*pack(small_view()))) {
+    const auto view = unpack(std::make_shared<std::vector<std::byte>>(damaged), *founding());
+    if (!view) continue;
+    EXPECT_EQ(view->entries.size(), rank_count);
+    EXPECT_THAT(view->holders, testing::Each(testing::Each(is_in_the_job)));
   }
 }
 

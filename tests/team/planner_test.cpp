@@ -21,8 +21,9 @@ Promises promises_on(const std::vector<int>& machines) {
 }
 
 SharedView plan(const Promises& promises, Shape shape) {
-  return plan_successor(*View::founding(static_cast<int>(promises.size())), promises, shape)
-      .value();
+  std::vector<int> machines;
+  for (const auto& [rank, promise] : promises) machines.push_back(promise.machine);
+  return plan_successor(*View::founding(machines), promises, shape).value();
 }
 
 TEST(Planner, TriesThePathThatFailedLongestAgoFirst) {
@@ -144,12 +145,11 @@ class Flaps : public testing::Test, Host {
 
   static constexpr Rank peer{1};
   Environment environment_{
-      .host = *this, .self = {{0}, first_start}, .patience = 60s, .view = View::founding(2)};
+      .host = *this, .self = {{0}, first_start}, .patience = 60s, .view = View::founding({0, 1})};
   FlapDamper damper_{environment_};
 
  private:
   void send(Rank /*to*/, Message /*message*/) override {}
-  [[nodiscard]] int machine_of(Rank rank) const override { return rank.value; }
   std::optional<Address> next_address() override { return {}; }
   bool enter_view(const SharedView& /*view*/, bool /*as_member*/) override { return true; }
   void leave_view() override {}

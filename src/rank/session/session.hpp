@@ -181,6 +181,9 @@ class Session final : ReportSink, TaskSink {
                   Duration nap = longest_nap) {
     return waits_.wait_until(condition, deadline, nap);
   }
+  void doze(const std::function<bool()>& holds, Duration nap) { waits_.doze(holds, nap); }
+  /// Under the lock.
+  void wake_sleepers() { progress_.wake_sleepers(); }
   bool wait(RequestState& request, const Deadline& deadline = Deadline(forever)) {
     return wait_until([&] { return request.finished(); }, deadline);
   }

@@ -49,6 +49,8 @@ class Waits {
     if (!has_held) traced.time_out();
     return has_held;
   }
+  /// Sleeps once, unless `holds`. It is no wait of the application's, for a trace or for the agent.
+  void doze(const std::function<bool()>& holds, Duration nap) { sleep_unless(holds, nap, false); }
   [[nodiscard]] bool has_waiting_thread() const { return waiting_threads_.load() != 0; }
 
   [[nodiscard]] wire::CoreLayout layout() const { return layout_; }

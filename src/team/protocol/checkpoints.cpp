@@ -20,8 +20,6 @@ void Checkpoints::drop_unless(const auto& keep) {
 void Checkpoints::reset() {
   drop_unless([&](ShardId shard) { return shard.checkpoint == view().base.id; });
   frozen_ = true;
-  position_ = std::ranges::lower_bound(view().participants, environment_.self.rank) -
-              view().participants.begin();
   ready_ = confirmed_ = view().base;
   ready_sequence_ = confirmed_sequence_ = 0;
   ready_children_.clear();
@@ -147,12 +145,6 @@ const View::Duties& Checkpoints::duties() const {
   return environment_.is_member() ? view().duties[environment_.self.rank.value] : *none;
 }
 
-std::span<const Rank> Checkpoints::children() const {
-  const std::span<const Rank> all = view().participants;
-  const auto rest = all.subspan(std::min(position_ * fan_out + 1, all.size()));
-  return rest.first(std::min(fan_out, rest.size()));
-}
-
 /// The shards of a checkpoint that this process must hold.
 std::vector<ShardId> Checkpoints::shards_of(std::uint32_t sequence) const {
   std::vector<ShardId> shards;
@@ -173,7 +165,7 @@ void Checkpoints::advance() {
   if (ready_children_.size() < children().size()) return;
   for (const auto& [child, label] : ready_children_) mislabelled_ |= label != ready_.label;
   if (mislabelled_) return;
-  if (position_ > 0) return report();
+  if (parent() != no_rank) return report();
 
   repair_is_due_ = wanted_repair_ != Repair::none && !ready_.label.last &&
                    ready_sequence_ > (wanted_repair_ == Repair::urgent ? 1 : view().repair_after);
@@ -200,7 +192,7 @@ void Checkpoints::report() {
 
 void Checkpoints::tell_of_skip() {
   const Skipped skipped{confirmed_sequence_ + 1, skipped_step_};
-  if (position_ > 0) environment_.send(parent(), skipped);
+  if (parent() != no_rank) environment_.send(parent(), skipped);
   for (const Rank child : children()) environment_.send(child, skipped);
   tell_of_skip_at_ = environment_.now + repeat_interval;
 }
@@ -211,7 +203,7 @@ bool Checkpoints::has_all_copies() const {
   const auto spread = [&, copies = std::size_t{view().shape.copies}](std::span<const Rank> ranks) {
     std::set<int> machines;
     for (const Rank rank : ranks) {
-      machines.insert(environment_.host.machine_of(rank));
+      machines.insert(environment_.machine_of(rank));
       if (machines.size() == copies) break;
     }
     return std::pair(machines.size(), std::min(ranks.size(), copies));

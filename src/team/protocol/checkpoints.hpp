@@ -36,6 +36,7 @@ class Checkpoints {
   [[nodiscard]] ShardId next_shard() const;
   [[nodiscard]] const Checkpoint& confirmed() const { return confirmed_; }
   [[nodiscard]] std::uint32_t confirmed_sequence() const { return confirmed_sequence_; }
+  [[nodiscard]] std::size_t held_count() const { return held_.size(); }
   /// Whether it still waits for that rank to send it a shard of the base.
   [[nodiscard]] bool awaits(Rank source) const;
   /// Whether slots have given one checkpoint different labels, so that it can't be confirmed.
@@ -66,8 +67,8 @@ class Checkpoints {
  private:
   [[nodiscard]] const View& view() const { return *environment_.view; }
   [[nodiscard]] const View::Duties& duties() const;
-  [[nodiscard]] Rank parent() const { return view().participants[(position_ - 1) / fan_out]; }
-  [[nodiscard]] std::span<const Rank> children() const;
+  [[nodiscard]] Rank parent() const { return duties().parent; }
+  [[nodiscard]] std::span<const Rank> children() const { return duties().children; }
   [[nodiscard]] std::vector<ShardId> shards_of(std::uint32_t sequence) const;
   void advance();
   void become_ready();
@@ -80,7 +81,6 @@ class Checkpoints {
   Environment& environment_;
   std::map<ShardId, Label> held_;
   bool frozen_ = true;
-  std::size_t position_ = 0;  ///< In the participants' tree.
 
   Checkpoint ready_;
   Checkpoint confirmed_;

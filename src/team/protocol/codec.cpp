@@ -2,7 +2,11 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 #include <tuple>
+#include <utility>
+
+#include "team/protocol/squeeze.hpp"
 
 namespace orrery::team {
 namespace {
@@ -32,22 +36,25 @@ auto fields(Casualty& it) {
 auto fields(Deaths& it) {
   return std::tie(it.ranks, it.slots);
 }
+/// All but the entries and the holders, which are written as differences.
 auto fields(View& it) {
-  return std::tie(it.number, it.outcome, it.shape, it.base, it.agreed, it.entries, it.holders,
-                  it.transfers, it.lost, it.needed, it.lacks_copies, it.cramped, it.futile_views,
-                  it.deaths, it.repair_after);
+  return std::tie(it.number, it.outcome, it.shape, it.base, it.agreed, it.transfers, it.lost,
+                  it.needed, it.lacks_copies, it.cramped, it.futile_views, it.deaths,
+                  it.repair_after);
 }
 auto fields(Promise& it) {
+  // The lists come last, so that they shift no other field from its column.
   return std::tie(it.rank, it.token, it.address, it.machine, it.rack, it.checkpoint_bytes,
-                  it.accepted_in, it.accepted, it.ready, it.confirmed, it.agreed, it.held,
-                  it.suspects, it.unreliable, it.cramped, it.saw_fault, it.repairs, it.is_newcomer,
-                  it.follows_crash, it.is_leaving);
+                  it.accepted_in, it.accepted, it.ready, it.confirmed, it.agreed, it.saw_fault,
+                  it.repairs, it.is_newcomer, it.follows_crash, it.is_leaving, it.suspects,
+                  it.silent, it.unreliable, it.cramped, it.held);
 }
 auto fields(SweepRequest& it) {
   return std::tie(it.phase, it.ballot, it.proposal, it.obstacle, it.targets, it.path);
 }
 auto fields(SweepReply& it) {
-  return std::tie(it.phase, it.ballot, it.path, it.promises, it.acks, it.refused_for);
+  return std::tie(it.phase, it.ballot, it.path, it.promises, it.acks, it.refused_for,
+                  it.is_partial);
 }
 auto fields(Revoke& /*it*/) {
   return std::tie();
@@ -74,7 +81,35 @@ auto fields(Ended& it) {
 template <typename Value>
 concept Structure = requires(Value& value) { fields(value); };
 
-/// Writes each view once. Many promises in one reply may have accepted the same.
+template <typename Value>
+constexpr std::size_t words_in = (sizeof(Value) + 3) / 4;
+
+/// The elements of a list as rows of words, one after another. A row may have any length.
+struct Table {
+  Words words;
+  std::vector<std::size_t> starts{0};  ///< Of each row, and then the end.
+
+  [[nodiscard]] std::size_t rows() const { return starts.size() - 1; }
+  [[nodiscard]] std::size_t length_of(std::size_t row) const {
+    return starts[row + 1] - starts[row];
+  }
+  /// Gives `visit` each word, column by column, and the word in that place of `other`, or 0.
+  void for_each_word(const Table& other, auto visit) {
+    std::vector<std::size_t> left(rows());
+    std::iota(left.begin(), left.end(), 0);
+    for (std::size_t column = 0; !left.empty(); ++column) {
+      std::erase_if(left, [&](std::size_t row) { return length_of(row) <= column; });
+      for (const std::size_t row : left) {
+        const bool is_known = row < other.rows() && column < other.length_of(row);
+        visit(words[starts[row] + column], is_known ? other.words[other.starts[row] + column] : 0);
+      }
+    }
+  }
+};
+
+/// Each blob is written once, as many promises in one reply may have accepted the same view.
+using Blobs = std::vector<Blob>;
+
 class Writer {
  public:
   template <typename Value>
@@ -84,32 +119,77 @@ class Writer {
                  fields(const_cast<Value&>(value)));
     } else {
       static_assert(std::has_unique_object_representations_v<Value>);
-      std::ranges::copy(std::as_bytes(std::span(&value, 1)), std::back_inserter(bytes));
+      words_.resize(words_.size() + words_in<Value>);
+      std::memcpy(&words_[words_.size() - words_in<Value>], &value, sizeof(value));
     }
   }
   template <typename Value>
-  void put(const std::vector<Value>& values) {
+  void put(const std::vector<Value>& values, const std::vector<Value>& known = {}) {
     put(static_cast<std::uint32_t>(values.size()));
-    for (const Value& value : values) put(value);
+    if (is_in_row_) {
+      for (const Value& value : values) put(value);
+      return;
+    }
+    Table table = table_of(values);
+    for (std::size_t row = 0; row < table.rows(); ++row) words_.push_back(table.length_of(row));
+    table.for_each_word(table_of(known), [&](std::uint32_t word, std::uint32_t before) {
+      words_.push_back(word - before);
+    });
   }
-  void put(const SharedView& view) {
-    const std::uint32_t index = std::ranges::find(views_, view) - views_.begin();
+  void put(const Blob& blob) {
+    const std::uint32_t index = std::ranges::find(blobs_, blob) - blobs_.begin();
     put(index);
-    if (index < views_.size()) return;
-    views_.push_back(view);
-    put(*view);
+    if (index < blobs_.size()) return;
+    blobs_.push_back(blob);
+    blob_lengths_.push_back(blob->size());
   }
 
-  std::vector<std::byte> bytes;
+  template <typename Value>
+  Table table_of(const std::vector<Value>& values) {
+    Table table;
+    std::swap(words_, table.words);
+    is_in_row_ = true;
+    for (const Value& value : values) {
+      put(value);
+      table.starts.push_back(words_.size());
+    }
+    is_in_row_ = false;
+    std::swap(words_, table.words);
+    return table;
+  }
+
+  /// The words, the lengths of the blobs, and the blobs.
+  [[nodiscard]] std::vector<std::byte> bytes() const {
+    std::vector<std::byte> all = squeeze(words_);
+    std::ranges::copy(squeeze(blob_lengths_), std::back_inserter(all));
+    for (const Blob& blob : std::span(blobs_).subspan(1)) {
+      all.insert(all.end(), blob->begin(), blob->end());
+    }
+    return all;
+  }
 
  private:
-  std::vector<SharedView> views_{nullptr};
+  Words words_;
+  bool is_in_row_ = false;
+  Blobs blobs_{nullptr};
+  Words blob_lengths_;
 };
 
 class Reader {
  public:
-  Reader(std::span<const std::byte> bytes, int rank_count)
-      : rest_(bytes), rank_count_(rank_count) {}
+  Reader(std::span<const std::byte> bytes, int rank_count) : rank_count_(rank_count) {
+    auto words = expand(bytes);
+    const auto blob_lengths = expand(bytes);
+    if (!require(words && blob_lengths)) return;
+    for (const std::uint32_t length : *blob_lengths) {
+      if (!require(length > 0 && length <= bytes.size())) return;
+      blobs_.push_back(
+          std::make_shared<std::vector<std::byte>>(bytes.begin(), bytes.begin() + length));
+      bytes = bytes.subspan(length);
+    }
+    require(bytes.empty());
+    rest_ = words_ = std::move(*words);
+  }
 
   [[nodiscard]] bool succeeded() const { return sound_ && rest_.empty(); }
 
@@ -117,26 +197,42 @@ class Reader {
   void get(Value& value) {
     if constexpr (Structure<Value>) {
       std::apply([&](auto&... field) { (get(field), ...); }, fields(value));
-    } else if (require(rest_.size() >= sizeof(value))) {
-      std::memcpy(&value, rest_.data(), sizeof(value));
-      rest_ = rest_.subspan(sizeof(value));
+    } else if (require(rest_.size() >= words_in<Value>)) {
+      std::memcpy(static_cast<void*>(&value), rest_.data(), sizeof(value));
+      rest_ = rest_.subspan(words_in<Value>);
     }
     require(is_sound(value));
   }
   template <typename Value>
-  void get(std::vector<Value>& values) {
-    for (auto left = take<std::uint32_t>(); left > 0 && sound_; --left) get(values.emplace_back());
+  void get(std::vector<Value>& values, const std::vector<Value>& known = {}) {
+    const auto count = take<std::uint32_t>();
+    if (!require(count <= rest_.size())) return;
+    const auto get_elements = [&] {
+      values.reserve(count);
+      while (values.size() < count && sound_) get(values.emplace_back());
+    };
+    if (is_in_row_) return get_elements();
+
+    Table table;
+    while (table.rows() < count)
+      table.starts.push_back(table.starts.back() + take<std::uint32_t>());
+    if (!require(table.starts.back() <= rest_.size())) return;
+    table.words.resize(table.starts.back());
+    const auto after = rest_.subspan(table.words.size());
+    table.for_each_word(Writer().table_of(known),
+                        [next = rest_.begin()](std::uint32_t& word, std::uint32_t before) mutable {
+                          word = *next++ + before;
+                        });
+    rest_ = table.words;
+    is_in_row_ = true;
+    get_elements();
+    is_in_row_ = false;
+    require(std::exchange(rest_, after).empty());
   }
   void get(bool& value) { value = take<std::uint8_t>() != 0; }
-  void get(SharedView& shared) {
+  void get(Blob& blob) {
     const auto index = take<std::uint32_t>();
-    if (index == views_.size()) {
-      auto view = std::make_shared<View>();
-      get(*view);
-      if (sound_) view->derive();
-      views_.push_back(std::move(view));
-    }
-    if (require(index < views_.size())) shared = views_[index];
+    if (require(index < blobs_.size())) blob = blobs_[index];
   }
   template <typename... Kinds>
   void get(std::variant<Kinds...>& body) {
@@ -144,14 +240,14 @@ class Reader {
     std::uint8_t index = 0;
     require(((index++ == kind && (get(body.template emplace<Kinds>()), true)) || ...));
   }
-
- private:
   template <typename Number>
   Number take() {
     Number number = 0;
     get(number);
     return number;
   }
+
+ private:
   bool require(bool condition) { return sound_ = sound_ && condition; }
 
   static bool is_sound(const auto& /*value*/) { return true; }
@@ -166,8 +262,9 @@ class Reader {
   static bool is_sound(const Ended& ended) { return ended.outcome != Ending::running; }
   static bool is_sound(const SweepRequest& request) {
     return !request.path.empty() && request.obstacle != Ending::running &&
-           (request.phase == Phase::prepare || request.proposal);
+           (request.phase != Phase::accept || request.proposal);
   }
+  static bool is_sound(const CatchUp& catch_up) { return catch_up.view != nullptr; }
   [[nodiscard]] bool is_sound(const Rank& rank) const {
     return rank.value >= 0 && rank.value < rank_count_;
   }
@@ -178,20 +275,23 @@ class Reader {
     return casualty.missing_from == no_slot ||
            casualty.missing_from < static_cast<Slot>(rank_count_);
   }
-  [[nodiscard]] bool is_sound(const View& view) const {
-    const auto is_member = [&](Rank rank) { return view.has_member(rank); };
-    return sound_ && std::ssize(view.entries) == rank_count_ &&
-           (!view.holders.empty() || view.outcome != Ending::running) &&
-           std::ranges::all_of(view.holders, [&](const std::vector<Rank>& holders) {
-             return !holders.empty() && std::ranges::all_of(holders, is_member);
-           });
-  }
 
-  std::span<const std::byte> rest_;
+  Words words_;
+  std::span<const std::uint32_t> rest_;
+  bool is_in_row_ = false;
+  Blobs blobs_{nullptr};
   int rank_count_;
   bool sound_ = true;
-  std::vector<SharedView> views_{nullptr};
 };
+
+bool is_sound(const View& view) {
+  const auto is_member = [&](Rank rank) { return view.has_member(rank); };
+  return std::ssize(view.entries) == view.layout->rank_count() &&
+         (!view.holders.empty() || view.outcome != Ending::running) &&
+         std::ranges::all_of(view.holders, [&](const std::vector<Rank>& holders) {
+           return !holders.empty() && std::ranges::all_of(holders, is_member);
+         });
+}
 
 }  // namespace
 
@@ -200,7 +300,7 @@ std::vector<std::byte> encode(const Message& message) {
   writer.put(message.view);
   writer.put(static_cast<std::uint8_t>(message.body.index()));
   std::visit([&](const auto& body) { writer.put(body); }, message.body);
-  return std::move(writer.bytes);
+  return writer.bytes();
 }
 
 std::optional<Message> decode(std::span<const std::byte> bytes, int rank_count) {
@@ -209,6 +309,32 @@ std::optional<Message> decode(std::span<const std::byte> bytes, int rank_count) 
   reader.get(message.view);
   reader.get(message.body);
   return reader.succeeded() ? std::optional(std::move(message)) : std::nullopt;
+}
+
+PackedView pack(const View& view, const View* known) {
+  const View nothing;
+  const View& before = known != nullptr ? *known : nothing;
+  Writer writer;
+  writer.put(known != nullptr ? known->number + 1 : 0);
+  writer.put(view);
+  writer.put(view.entries, before.entries);
+  writer.put(view.holders, before.holders);
+  return std::make_shared<std::vector<std::byte>>(writer.bytes());
+}
+
+SharedView unpack(const PackedView& packed, const View& own) {
+  Reader reader(*packed, own.layout->rank_count());
+  const auto follows = reader.take<std::uint32_t>();
+  if (follows != 0 && follows != own.number + 1) return nullptr;
+  const View nothing;
+  const View& before = follows != 0 ? own : nothing;
+  auto view = std::make_shared<View>(View{.layout = own.layout});
+  reader.get(*view);
+  reader.get(view->entries, before.entries);
+  reader.get(view->holders, before.holders);
+  if (!reader.succeeded() || !is_sound(*view)) return nullptr;
+  view->derive();
+  return view;
 }
 
 }  // namespace orrery::team

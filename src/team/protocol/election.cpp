@@ -13,6 +13,7 @@ void Election::open() {
 void Election::close() {
   is_open_ = reconsider_ = false;
   highest_ = {};
+  told_ = no_rank;
   leader_.reset();
   stand_at_ = never;
   failures_ = 0;
@@ -50,6 +51,7 @@ void Election::back_off(Ending obstacle) {
 }
 
 void Election::depose(Rank rank) {
+  if (told_ == rank) told_ = no_rank;
   if (leader_ != rank) return;
   leader_.reset();
   reconsider();
@@ -63,10 +65,10 @@ std::optional<Ballot> Election::tick() {
   const bool leads = leader_ == environment_.self.rank;
   if (std::exchange(reconsider_, false) && !leads &&
       (!leader_ || environment_.suspects(*leader_))) {
-    const std::vector<Rank> before = predecessors();
-    if (!before.empty()) environment_.send(before[(before.size() - 1) / fan_out], Revoke{});
+    const Predecessors before = predecessors();
+    tell(before.speaker);
     if (!still_lacks_quorum()) {
-      stand_at_ = std::min(stand_at_, environment_.now + delay_behind(before.size()));
+      stand_at_ = std::min(stand_at_, environment_.now + delay_behind(before));
     }
   }
   if (environment_.now < stand_at_) return std::nullopt;
@@ -77,10 +79,36 @@ std::optional<Ballot> Election::tick() {
   return highest_ = {highest_.round + 1, environment_.self.rank};
 }
 
-std::vector<Rank> Election::predecessors() const {
-  const std::vector<Rank>& members = environment_.view->members;
-  return environment_.reachable(
-      {members.begin(), std::ranges::lower_bound(members, environment_.self.rank)});
+/// A machine's ranks may be lost one by one, and each loss makes every member reconsider.
+void Election::tell(Rank speaker) {
+  if (speaker == no_rank || (speaker == told_ && environment_.now < told_at_ + repeat_interval)) {
+    return;
+  }
+  environment_.send(speaker, Revoke{});
+  told_ = speaker;
+  told_at_ = environment_.now;
+}
+
+Election::Predecessors Election::predecessors() const {
+  const Layout& layout = environment_.layout();
+  const Rank self = environment_.self.rank;
+  const auto precedes = [&](Rank rank) {
+    return rank < self && environment_.view->has_member(rank) && !environment_.suspects(rank);
+  };
+  Predecessors before;
+  before.neighbours = std::ranges::count_if(environment_.neighbours(), precedes);
+  const auto nearness = [&](Rank rank) { return std::pair(layout.distance(self, rank), rank); };
+  for (int machine = 0; machine < layout.machine_count(); ++machine) {
+    const std::vector<Rank>& ranks = layout.ranks_on(machine);
+    const auto end = std::ranges::lower_bound(ranks, self);
+    const auto first = std::find_if(ranks.begin(), end, precedes);
+    if (first == end) continue;
+    if (machine != layout.machine_of(self)) ++before.other_machines;
+    if (before.speaker == no_rank || nearness(*first) < nearness(before.speaker)) {
+      before.speaker = *first;
+    }
+  }
+  return before;
 }
 
 std::size_t Election::count_reachable() const {
@@ -91,14 +119,17 @@ bool Election::still_lacks_quorum() const {
   return lacked_quorum_ && count_reachable() <= reachable_when_standing_;
 }
 
-Duration Election::delay_behind(std::size_t predecessors) {
-  if (predecessors == 0) return {};
-  return static_cast<int>(std::bit_width(predecessors)) * candidate_interval +
-         environment_.random_up_to(candidate_interval);
+/// A leader that is only slow must not bring out more rivals than the hosts can bear, as each of
+/// them makes first contacts. So the intervals grow too.
+Duration Election::delay_behind(const Predecessors& before) {
+  const auto turn =
+      static_cast<int>(std::bit_width(before.other_machines) + std::bit_width(before.neighbours));
+  if (turn == 0) return {};
+  return (turn * turn + 1) * candidate_interval / 2 + environment_.random_up_to(candidate_interval);
 }
 
 void Election::wait(Duration least) {
-  stand_at_ = environment_.now + least + delay_behind(predecessors().size());
+  stand_at_ = environment_.now + least + delay_behind(predecessors());
 }
 
 }  // namespace orrery::team

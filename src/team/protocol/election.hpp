@@ -1,7 +1,7 @@
 // Decides when a member of a revoked view stands for leader. Two leaders at once cost only time.
 //
-// The first member that seems alive stands at once. The others wait, the longer the more members
-// come before them, and put it off again whenever they hear from a leader.
+// The first member that seems alive stands at once. The others wait, the longer the more machines
+// and neighbours come before them, and put it off again whenever they hear from a leader.
 #pragma once
 
 #include "team/protocol/environment.hpp"
@@ -33,13 +33,20 @@ class Election {
   [[nodiscard]] Instant deadline() const { return reconsider_ ? environment_.now : stand_at_; }
 
  private:
-  /// The members before this one that seem alive.
-  [[nodiscard]] std::vector<Rank> predecessors() const;
+  /// Of the members before this one that seem alive.
+  struct Predecessors {
+    Rank speaker = no_rank;  ///< The first of the smallest block that has any.
+    std::size_t neighbours = 0;
+    std::size_t other_machines = 0;
+  };
+
+  void tell(Rank speaker);
+  [[nodiscard]] Predecessors predecessors() const;
   [[nodiscard]] std::size_t count_reachable() const;
   /// Nothing cuts short the back-off of such a member. If it is heard but can't hear, its ballots
   /// would otherwise keep overtaking those of the members that have a quorum.
   [[nodiscard]] bool still_lacks_quorum() const;
-  Duration delay_behind(std::size_t predecessors);
+  Duration delay_behind(const Predecessors& before);
   void wait(Duration least);
 
   Environment& environment_;
@@ -48,6 +55,8 @@ class Election {
   Ballot highest_;
   std::optional<Rank> leader_;
   Instant stand_at_ = never;
+  Rank told_ = no_rank;  ///< Of the revocation.
+  Instant told_at_;
   int failures_ = 0;
   std::size_t reachable_when_standing_ = 0;
   bool lacked_quorum_ = false;  ///< In its own last ballot.

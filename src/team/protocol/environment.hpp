@@ -5,7 +5,7 @@
 #include <optional>
 #include <random>
 
-#include "team/protocol/messages.hpp"
+#include "team/protocol/codec.hpp"
 #include "team/protocol/timing.hpp"
 
 namespace orrery::team {
@@ -16,7 +16,10 @@ class Host {
   virtual ~Host() = default;
 
   virtual void send(Rank to, Message message) = 0;
-  [[nodiscard]] virtual int machine_of(Rank rank) const = 0;
+  /// As `team::unpack`. The processes of a simulation share the result.
+  virtual SharedView unpack(const PackedView& packed, const SharedView& own) {
+    return team::unpack(packed, *own);
+  }
 
   /// The address of an endpoint that no view has used yet, if one can be had.
   virtual std::optional<Address> next_address() = 0;
@@ -50,6 +53,11 @@ struct Environment {
   std::vector<bool> suspected = std::vector<bool>(view->entries.size());
   std::minstd_rand random{static_cast<std::uint32_t>(self.token.value + 7919 * self.rank.value)};
 
+  [[nodiscard]] const Layout& layout() const { return *view->layout; }
+  [[nodiscard]] int machine_of(Rank rank) const { return layout().machine_of(rank); }
+  [[nodiscard]] const std::vector<Rank>& neighbours() const {
+    return layout().ranks_on(machine_of(self.rank));
+  }
   [[nodiscard]] bool is_member() const { return view->names(self.rank, self.token); }
   [[nodiscard]] bool is_participant() const {
     return is_member() && view->has_participant(self.rank);

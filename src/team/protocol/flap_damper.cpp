@@ -14,8 +14,8 @@ void FlapDamper::note_loss(Rank rank, CheckpointId confirmed) {
     const bool is_replaced = view.has_member(flap.rank) && !view.names(flap.rank, flap.token);
     return is_replaced || now >= std::max(flap.lost_at, flap.held_until) + flap_memory;
   });
-  const int machine = environment_.host.machine_of(rank);
-  if (machine == environment_.host.machine_of(environment_.self.rank)) return;
+  const int machine = environment_.machine_of(rank);
+  if (machine == environment_.machine_of(environment_.self.rank)) return;
   if (!flaps_.contains(machine) && flaps_.size() == suspect_limit) return;
   const auto [entry, is_new] = flaps_.try_emplace(machine);
   Flap& flap = entry->second;
@@ -52,7 +52,7 @@ void FlapDamper::note_progress() {
 }
 
 bool FlapDamper::distrusts(Rank rank) const {
-  const auto flap = flaps_.find(environment_.host.machine_of(rank));
+  const auto flap = flaps_.find(environment_.machine_of(rank));
   if (flap == flaps_.end() || environment_.now >= flap->second.held_until) return false;
   return !flap->second.passes_probes || !environment_.view->lacks_copies;
 }
@@ -74,17 +74,13 @@ void FlapDamper::send_due_probes() {
   for (auto& [machine, flap] : flaps_) {
     if (environment_.now < probe_due_at(flap)) continue;
     // The rank that was lost may be dead, and any other on its machine is behind the same path.
-    std::vector<Rank> ends = environment_.reachable(environment_.all_ranks());
-    std::erase_if(ends, [&, wanted = machine](Rank rank) {
-      return environment_.host.machine_of(rank) != wanted;
-    });
+    const std::vector<Rank> ends = environment_.reachable(environment_.layout().ranks_on(machine));
     flap.probe_at = environment_.now + (ends.empty() ? first_probe_interval : flap.probe_interval);
     if (ends.empty()) continue;
     flap.probe_interval = std::min(2 * flap.probe_interval, longest_probe_interval);
-    environment_.send(
-        ends.front(),
-        Probe{.failed_in = flap.view,
-              .padding = std::vector<std::uint64_t>(probe_bytes / sizeof(std::uint64_t))});
+    environment_.send(ends.front(),
+                      Probe{.failed_in = flap.view,
+                            .padding = std::make_shared<std::vector<std::byte>>(probe_bytes)});
   }
 }
 
@@ -99,7 +95,7 @@ bool FlapDamper::hear(Rank from, Probe probe) {
     environment_.send(from, std::move(probe));
     return false;
   }
-  const auto flap = flaps_.find(environment_.host.machine_of(from));
+  const auto flap = flaps_.find(environment_.machine_of(from));
   return flap != flaps_.end() && flap->second.view == probe.failed_in &&
          !std::exchange(flap->second.passes_probes, true);
 }

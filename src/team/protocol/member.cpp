@@ -1,16 +1,6 @@
 #include "team/protocol/member.hpp"
 
 namespace orrery::team {
-namespace {
-
-/// The view that a message shows to have been chosen, if any.
-SharedView decision_in(const Message& message) {
-  if (const auto* catch_up = std::get_if<CatchUp>(&message.body)) return catch_up->view;
-  const auto* request = std::get_if<SweepRequest>(&message.body);
-  return request != nullptr && request->phase == Phase::decide ? request->proposal : nullptr;
-}
-
-}  // namespace
 
 Member::Member(Environment environment) : environment_(std::move(environment)) {
   term_.waiting_since = term_.hello_at = environment_.now;
@@ -22,20 +12,50 @@ void Member::receive(Rank from, Message message) {
   if (has_left_) return;
   if (auto* probe = std::get_if<Probe>(&message.body)) return hear(from, std::move(*probe));
   if (const auto* leaving = std::get_if<Leaving>(&message.body)) return hear(from, *leaving);
-  if (SharedView decided = decision_in(message); decided && outcome_ == Ending::running) {
-    if (decided->number > view()->number) adopt(std::move(decided));
+  if (outcome_ == Ending::running && message.view > view()->number && learn_from(from, message)) {
+    return;
   }
   if (const auto* ended = std::get_if<Ended>(&message.body)) hear(from, *ended);
   if (outcome_ != Ending::running) {
     if (flood_) flood_->hear(from, message);
   } else if (message.view < view()->number) {
     // A late reply needs no answer, since its sender is told of the view with all the others.
-    if (!std::holds_alternative<SweepReply>(message.body)) environment_.send(from, CatchUp{view()});
+    if (!std::holds_alternative<SweepReply>(message.body)) tell_of_view(from);
   } else if (message.view > view()->number) {
     environment_.send(from, Hello{environment_.self.token});
+    if (std::holds_alternative<SweepRequest>(message.body)) early_ = {from, std::move(message)};
   } else {
     std::visit([&](auto& body) { hear(from, std::move(body)); }, message.body);
   }
+}
+
+/// Once a ballot's proposal is chosen, every later ballot proposes the same. An earlier one may
+/// not.
+bool Member::learn_from(Rank from, const Message& message) {
+  const auto* catch_up = std::get_if<CatchUp>(&message.body);
+  const auto* request = std::get_if<SweepRequest>(&message.body);
+  const bool has_decided = request != nullptr && request->phase == Phase::decide &&
+                           message.view == view()->number + 1 && term_.accepted &&
+                           term_.accepted_in >= request->ballot;
+  if (catch_up == nullptr && !has_decided) return false;
+  SharedView later =
+      environment_.host.unpack(has_decided ? term_.accepted : catch_up->view, view());
+  if (!later || later->number != message.view) return false;
+  adopt(std::move(later), [&] {
+    if (has_decided) return hear(from, *request);
+    term_.packed = catch_up->view;
+    if (environment_.layout().distance(environment_.self.rank, from) == 1) return;
+    // The others of a machine that has returned have asked this process.
+    for (const Rank rank : environment_.reachable(environment_.neighbours())) {
+      if (rank > environment_.self.rank && !view()->has_member(rank)) tell_of_view(rank);
+    }
+  });
+  return true;
+}
+
+void Member::tell_of_view(Rank rank) {
+  if (!term_.packed) term_.packed = pack(*view());
+  environment_.send(rank, CatchUp{term_.packed});
 }
 
 void Member::suspect(Rank rank) {
@@ -121,7 +141,7 @@ void Member::announce_leave() {
   const auto tell_some = [this](const std::vector<Rank>& ranks, auto news) {
     std::vector<Rank> others = environment_.reachable(ranks);
     std::erase(others, environment_.self.rank);
-    others.resize(std::min(others.size(), fan_out));
+    others.resize(std::min(others.size(), leavers_audience));
     for (const Rank other : others) environment_.send(other, news);
   };
   tell_some(view()->number == 0 ? view()->members : view()->participants,
@@ -176,18 +196,22 @@ std::vector<Rank> Member::staying_members() const {
 
 bool Member::outlive_any_machine(const std::vector<Rank>& voters) const {
   std::map<int, std::size_t> votes_by_machine;
-  for (const Rank voter : voters) ++votes_by_machine[environment_.host.machine_of(voter)];
+  for (const Rank voter : voters) ++votes_by_machine[environment_.machine_of(voter)];
   const Rank first = view()->members.front();
   const bool first_votes = std::ranges::binary_search(voters, first);
   return std::ranges::all_of(votes_by_machine, [&](const auto& lost) {
     const auto& [machine, votes] = lost;
     return view()->is_quorum(voters.size() - votes,
-                             first_votes && machine != environment_.host.machine_of(first));
+                             first_votes && machine != environment_.machine_of(first));
   });
 }
 
 void Member::tick() {
   has_left_ |= environment_.now >= leaves_by_;
+  if (early_ && early_->second.view <= view()->number) {
+    auto [from, request] = *std::exchange(early_, {});
+    if (request.view == view()->number) receive(from, std::move(request));
+  }
   if (has_left_) return;
   if (outcome_ == Ending::running && checkpoints_.confirmed().label.last) end(Ending::finished);
   if (outcome_ == Ending::running && environment_.now >= out_of_patience_at()) end(term_.obstacle);
@@ -223,13 +247,12 @@ bool Member::may_leave() const {
   return outcome_ != Ending::running && (!flood_ || flood_->done());
 }
 
-void Member::hear(Rank /*from*/, SweepRequest request) {
-  SweepReply own = answer(request);
-  relay_.forward(std::move(request), std::move(own));
+void Member::hear(Rank /*from*/, const SweepRequest& request) {
+  relay_.forward(request, [&] { return answer(request); });
 }
 
-void Member::hear(Rank /*from*/, SweepReply reply) {
-  if (reply.path.size() > 1) return relay_.collect(std::move(reply));
+void Member::hear(Rank from, SweepReply reply) {
+  if (reply.path.size() > 1) return relay_.collect(from, std::move(reply));
   if (proposer_.ballot() && reply.refused_for > *proposer_.ballot()) {
     proposer_.stop();
     election_.yield_to(reply.refused_for);
@@ -307,6 +330,9 @@ SweepReply Member::answer(const SweepRequest& request) {
   term_.promised = request.ballot;
   if (proposer_.ballot() && *proposer_.ballot() < request.ballot) proposer_.stop();
   election_.follow(request.ballot);
+  if (environment_.is_member() && request.ballot.leader != environment_.self.rank) {
+    term_.hello_at = environment_.now + phase_limit;
+  }
   // A leader with a slot would have gone at once if it were leaving, so it needs this vote to go
   // on. Before the first view nobody has a slot, and the patience bounds the wait.
   const Rank leader = request.ballot.leader;
@@ -319,10 +345,10 @@ SweepReply Member::answer(const SweepRequest& request) {
 
   if (request.phase == Phase::prepare) {
     if (auto own = promise()) reply.promises.push_back(std::move(*own));
-  } else if (environment_.is_member()) {
+  } else {
     term_.accepted_in = request.ballot;
     term_.accepted = request.proposal;
-    reply.acks = {environment_.self.rank};
+    if (environment_.is_member()) reply.acks = {environment_.self.rank};
   }
   return reply;
 }
@@ -334,7 +360,7 @@ std::optional<Promise> Member::promise() {
   Promise promise{.rank = rank,
                   .token = token,
                   .address = *address,
-                  .machine = environment_.host.machine_of(rank),
+                  .machine = environment_.machine_of(rank),
                   .rack = rack,
                   .checkpoint_bytes = checkpoint_bytes,
                   .accepted_in = term_.accepted_in,
@@ -346,6 +372,10 @@ std::optional<Promise> Member::promise() {
                   .is_newcomer = !has_been_member_,
                   .follows_crash = follows_crash,
                   .is_leaving = is_leaving()};
+  std::ranges::copy_if(promise.suspects, std::back_inserter(promise.silent), [&](Rank suspect) {
+    return environment_.reachable(environment_.layout().ranks_on(environment_.machine_of(suspect)))
+        .empty();
+  });
   checkpoints_.describe(promise);
   flaps_.describe(promise);
   term_.suspected_at_promise = environment_.suspected;
@@ -361,7 +391,7 @@ std::vector<Rank> Member::main_suspects() const {
   const auto add = [&](const std::vector<Rank>& ranks) {
     for (const Rank rank : ranks) {
       if (!environment_.suspects(rank) || suspects.size() == suspect_limit) continue;
-      if (machines.insert(environment_.host.machine_of(rank)).second) suspects.push_back(rank);
+      if (machines.insert(environment_.machine_of(rank)).second) suspects.push_back(rank);
     }
   };
   add(view()->participants);
@@ -370,7 +400,7 @@ std::vector<Rank> Member::main_suspects() const {
   return suspects;
 }
 
-void Member::adopt(SharedView view) {
+void Member::adopt(SharedView view, const std::function<void()>& pass_on) {
   freeze();
   std::vector<bool> was_suspected = term_.suspected_at_promise;
   was_suspected.resize(environment_.suspected.size());
@@ -388,6 +418,7 @@ void Member::adopt(SharedView view) {
   if (environment_.view->outcome != Ending::running) return end(environment_.view->outcome);
   if (is_leaving() && !environment_.is_member()) has_left_ = true;
 
+  pass_on();
   if (!environment_.host.enter_view(environment_.view, environment_.is_member())) {
     term_.saw_fault = true;
     return election_.open();
@@ -458,9 +489,10 @@ void Member::drive_proposer() {
       if (*obstacle != Ending::no_quorum && *obstacle != Ending::running)
         term_.obstacle = *obstacle;
       election_.back_off(*obstacle);
-    } else if (SharedView chosen = proposer_.take_chosen()) {
-      adopt(std::move(chosen));
-      if (outcome_ == Ending::running) proposer_.announce();
+    } else if (const auto chosen = proposer_.take_chosen()) {
+      SharedView next = environment_.host.unpack(chosen->proposal, view());
+      if (!next) return election_.back_off(Ending::running);
+      adopt(std::move(next), [&] { proposer_.announce(chosen->ballot); });
     }
     if (proposer_.phase() == before) return;
   }
@@ -506,19 +538,33 @@ void Member::judge_silence() {
   }
 }
 
+/// Any process can tell of a later view, but only a participant can tell that this one works. At
+/// first, the processes of a machine all try the same other machines, which takes few links.
+std::optional<Rank> Member::choose_contact() {
+  constexpr int orderly_tries = 3;
+  const Rank self = environment_.self.rank;
+  const int tries = term_.contacts_tried++;
+  const std::vector<Rank>& neighbours = environment_.neighbours();
+  if (tries == 0 && view()->number == 0) {
+    if (const Rank first = environment_.reachable(neighbours).front(); first != self) return first;
+  }
+  const bool is_orderly = tries < orderly_tries;
+  const bool asks_anybody =
+      view()->participants.empty() || (!is_orderly && environment_.random_below(4) == 0);
+  auto others =
+      environment_.reachable(asks_anybody ? environment_.all_ranks() : view()->participants);
+  std::erase(others, self);
+  if (others.empty()) return std::nullopt;
+  if (!is_orderly) return others[environment_.random_below(others.size())];
+  return others[(self.value + (neighbours.size() << tries) - 1) % others.size()];
+}
+
 void Member::say_hello() {
   judge_silence();
   term_.hello_at = environment_.now + hello_interval;
-  const std::vector<Rank>& participants = view()->participants;
   std::optional<Rank> contact = std::exchange(term_.contact, {});
-  if (!contact) {
-    // Any process can tell of a later view, but only a participant can tell that this one works.
-    const bool asks_anybody = participants.empty() || environment_.random_below(4) == 0;
-    auto others = environment_.reachable(asks_anybody ? environment_.all_ranks() : participants);
-    std::erase(others, environment_.self.rank);
-    if (others.empty()) return;
-    contact = others[environment_.random_below(others.size())];
-  }
+  if (!contact) contact = choose_contact();
+  if (!contact) return;
   Repair repair = Repair::none;
   if (wants_repair()) {
     if (asked_for_repair_in_ == 0) asked_for_repair_in_ = view()->number;

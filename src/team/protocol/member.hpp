@@ -72,7 +72,7 @@ class Member {
   [[nodiscard]] bool may_leave() const;
 
  private:
-  void hear(Rank from, SweepRequest request);
+  void hear(Rank from, const SweepRequest& request);
   void hear(Rank from, SweepReply reply);
   void hear(Rank from, Revoke revoke);
   void hear(Rank from, const CatchUp& catch_up);
@@ -85,6 +85,9 @@ class Member {
   void hear(Rank from, Leaving leaving);
   void hear(Rank from, Released released);
 
+  /// For a message from a later view. Returns whether it has led to that view, and is dealt with.
+  bool learn_from(Rank from, const Message& message);
+  void tell_of_view(Rank rank);
   SweepReply answer(const SweepRequest& request);
   std::optional<Promise> promise();
   [[nodiscard]] std::vector<Rank> main_suspects() const;
@@ -101,7 +104,8 @@ class Member {
   /// order, and include this process.
   [[nodiscard]] bool outlive_any_machine(const std::vector<Rank>& voters) const;
   [[nodiscard]] bool is_leaving() const { return leaves_by_ != never; }
-  void adopt(SharedView view);
+  /// Entering a large view takes time, so `pass_on` can tell others of it first.
+  void adopt(SharedView view, const std::function<void()>& pass_on);
   /// Whether the view needs the path between this process and that one.
   [[nodiscard]] bool works_with(Rank other) const;
   void freeze();
@@ -117,6 +121,7 @@ class Member {
   [[nodiscard]] bool probes() const { return revoked() || view()->lacks_copies; }
   [[nodiscard]] Instant out_of_patience_at() const;
   [[nodiscard]] Instant hello_due_at() const;
+  std::optional<Rank> choose_contact();
   void say_hello();
   void judge_silence();
   void greet_outsiders();
@@ -137,12 +142,14 @@ class Member {
   std::map<Rank, Token> leavers_;  ///< No failure detector tells of them.
   /// The view in which it first asked for the place that it still lacks, or 0.
   std::uint32_t asked_for_repair_in_ = 0;
+  /// The last request from a later view, and its sender. It is answered once that view is known.
+  std::optional<std::pair<Rank, Message>> early_;
 
   // The state of the Paxos acceptor, and all else that lasts for one view.
   struct Term {
     Ballot promised;
     Ballot accepted_in;
-    SharedView accepted;
+    PackedView accepted;
     Agreement agreed;
     /// The bystanders that it has lost since its last promise, and when. One that it had lost
     /// before has answered all the same, and would be in the next view too.
@@ -155,6 +162,8 @@ class Member {
     Instant waiting_since;
     Instant hello_at;
     Instant hand_over_at;
+    PackedView packed;  ///< This view, once somebody has needed it.
+    int contacts_tried = 0;
     std::optional<Rank> contact;       ///< The participant that has answered the last hello.
     std::set<Rank> lost_participants;  ///< Since a bystander's last such answer.
   } term_;

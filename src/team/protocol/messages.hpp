@@ -7,6 +7,11 @@
 
 namespace orrery::team {
 
+/// Bytes that a message carries as they are.
+using Blob = std::shared_ptr<const std::vector<std::byte>>;
+/// A view as `pack` writes it. Speakers and acceptors pass it on and keep it without reading it.
+using PackedView = Blob;
+
 struct Ballot {
   std::uint32_t round = 0;  ///< From 1.
   Rank leader;
@@ -35,12 +40,13 @@ struct Promise {
   std::int32_t rack = 0;
   std::uint64_t checkpoint_bytes = 0;
   Ballot accepted_in;
-  SharedView accepted;
+  PackedView accepted;
   Checkpoint ready;      ///< The last of which it has held all the shards that it should.
   Checkpoint confirmed;  ///< The last that it knows all participants to have been ready for.
   Agreement agreed;      ///< The last whose result it has recorded.
   std::vector<ShardId> held;
   std::vector<Rank> suspects;     ///< Ranks that it can't reach, at most one of each machine.
+  std::vector<Rank> silent;       ///< Those of them on whose machines it reaches no rank at all.
   std::vector<Doubt> unreliable;  ///< Likewise one for each machine.
   std::vector<Rank> cramped;  ///< Members that it has found short of room in this view, itself too.
   bool saw_fault = false;     ///< Whether it has lost touch with any process during this view.
@@ -59,8 +65,8 @@ struct Hop {
 /// From a leader, down a tree. The receiver answers it, and passes it on to the targets.
 struct SweepRequest {
   Phase phase{};
-  Ballot ballot;
-  SharedView proposal;                  ///< Empty in a prepare.
+  Ballot ballot;        ///< In a decide, the one whose proposal has been chosen.
+  PackedView proposal;  ///< Only in an accept, as its differences from the sender's view.
   Ending obstacle = Ending::no_quorum;  ///< Why the leader's last ballot led to no view.
   std::vector<Rank> targets;
   std::vector<Hop> path;  ///< From the leader to the sender.
@@ -72,17 +78,18 @@ struct SweepReply {
   Ballot ballot;
   std::vector<Hop> path;  ///< From the leader to the receiver.
   std::vector<Promise> promises;
-  std::vector<Rank> acks;  ///< Those who have accepted the proposal, or learnt the decision.
-  Ballot refused_for;      ///< The highest ballot that made anybody refuse this one.
+  std::vector<Rank> acks;   ///< Those who have accepted the proposal, or learnt the decision.
+  Ballot refused_for;       ///< The highest ballot that made anybody refuse this one.
+  bool is_partial = false;  ///< Whether the sender still waits for further answers.
 };
 
 /// Towards the member that should lead: the sender's view has ended, and the sender doesn't lead.
 /// From a leaver that leads before the first view, it asks the receiver to take over.
 struct Revoke {};
 
-/// To a process that has spoken from an earlier view: the sender's view.
+/// To a process that has spoken from an earlier view: the sender's view, whole.
 struct CatchUp {
-  SharedView view;
+  PackedView view;
 };
 
 /// From a process that has no part in the view's work, or has heard of a later view.
@@ -109,7 +116,7 @@ struct Skipped {
 struct Probe {
   std::uint32_t failed_in = 0;  ///< The view of the path's last failure, to tell a stale answer.
   bool is_answer = false;
-  std::vector<std::uint64_t> padding;  ///< Longer than any packet, as some paths drop only those.
+  Blob padding;  ///< Longer than any packet, as some paths drop only those.
 };
 
 /// To the children in that tree, and as the answer to a `Hello`: all participants were ready.

@@ -273,8 +273,8 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
     return tl::unexpected(Ending::checkpoint_lost);
   }
 
-  auto next =
-      std::make_shared<View>(View{.number = view.number + 1, .shape = shape, .base = *base});
+  auto next = std::make_shared<View>(
+      View{.number = view.number + 1, .shape = shape, .base = *base, .layout = view.layout});
   next->agreed = choose_agreement(view, promises);
   next->cramped = cramped_among(view, promises);
   next->deaths = record_deaths(view, promises, base->id);

@@ -5,6 +5,7 @@
 namespace orrery::team {
 
 void Proposer::lead(Ballot ballot, Ending obstacle) {
+  led_at_ = environment_.now;
   promises_.clear();
   answering_machines_.clear();
   suspect_lists_.clear();
@@ -12,8 +13,8 @@ void Proposer::lead(Ballot ballot, Ending obstacle) {
         environment_.all_ranks());
 }
 
-void Proposer::announce() {
-  begin({.phase = Phase::decide, .proposal = environment_.view}, environment_.view->members);
+void Proposer::announce(Ballot ballot) {
+  begin({.phase = Phase::decide, .ballot = ballot}, environment_.view->members);
 }
 
 void Proposer::stop() {
@@ -46,11 +47,13 @@ void Proposer::hear(SweepReply reply) {
   if (reply.phase != sweep_->request().phase) return;
   for (Promise& promise : reply.promises) {
     const Rank rank = promise.rank;
-    if (!sweep_->note_answer(rank)) continue;
-    if (environment_.view->names(rank, promise.token)) count_vote(rank);
+    if (sweep_->note_answer(rank)) {
+      if (environment_.view->names(rank, promise.token)) count_vote(rank);
+    } else if (promises_[rank].token != promise.token) {
+      continue;
+    }
     answering_machines_.insert(promise.machine);
-    suspect_lists_.insert(promise.suspects);
-    last_answer_at_ = environment_.now;
+    suspect_lists_.insert(promise.silent);
     promises_[rank] = std::move(promise);
   }
   for (const Rank rank : reply.acks) {
@@ -65,7 +68,7 @@ void Proposer::note_leaver(Rank rank, Token token) {
 
 void Proposer::tick() {
   if (!sweep_) return;
-  const bool late = environment_.now >= sweep_->started() + phase_limit;
+  const bool late = sweep_->is_over();
   switch (sweep_->request().phase) {
     case Phase::prepare:
       if (has_quorum()) ask_for_suspects();
@@ -74,7 +77,7 @@ void Proposer::tick() {
       break;
     case Phase::accept:
       if (has_quorum()) {
-        chosen_ = sweep_->request().proposal;
+        chosen_ = sweep_->request();
         return stop();
       }
       if (late) return fail(Ending::no_quorum);
@@ -88,9 +91,8 @@ void Proposer::tick() {
 
 Instant Proposer::deadline() const {
   if (!sweep_) return never;
-  const Instant first = suspects_awaited_until_;
   return std::min(sweep_->deadline(),
-                  environment_.now < first ? first : sweep_->started() + phase_limit);
+                  environment_.now < suspects_awaited_until_ ? suspects_awaited_until_ : never);
 }
 
 void Proposer::begin(SweepRequest request, std::vector<Rank> targets) {
@@ -98,7 +100,7 @@ void Proposer::begin(SweepRequest request, std::vector<Rank> targets) {
   first_has_voted_ = has_asked_for_suspects_ = false;
   suspects_awaited_until_ = environment_.now + wait_for_suspects;
   own_request_ = request;
-  sweep_.emplace(environment_, std::move(request), std::move(targets));
+  sweep_.emplace(environment_, std::move(request), std::move(targets), environment_.now - led_at_);
 }
 
 void Proposer::count_vote(Rank rank) {
@@ -113,7 +115,7 @@ bool Proposer::has_quorum() const {
 /// Leases run out up to half a second apart, so the leader takes others' word for a silent machine.
 /// It doesn't take that of a member who suspects a machine that answers.
 std::set<int> Proposer::lost_to_others() const {
-  const auto machine_of = [&](Rank rank) { return environment_.host.machine_of(rank); };
+  const auto machine_of = [&](Rank rank) { return environment_.machine_of(rank); };
   const auto answers = [&](Rank rank) { return answering_machines_.contains(machine_of(rank)); };
   std::set<int> machines;
   for (const std::vector<Rank>& suspects : suspect_lists_) {
@@ -127,7 +129,7 @@ bool Proposer::misses_only_suspects() const {
   const std::set<int> silent = environment_.view->number > 0 ? lost_to_others() : std::set<int>();
   return std::ranges::all_of(sweep_->targets(), [&](Rank rank) {
     return sweep_->has_answered(rank) || environment_.suspects(rank) ||
-           silent.contains(environment_.host.machine_of(rank));
+           silent.contains(environment_.machine_of(rank));
   });
 }
 
@@ -138,17 +140,17 @@ void Proposer::ask_for_suspects() {
   has_asked_for_suspects_ = true;
   sweep_->ask_through_relays();
   if (sweep_->request().obstacle != Ending::no_quorum) return;
-  const Duration wait = shortest_wait_for_suspects + 2 * (last_answer_at_ - sweep_->started());
+  const Duration wait =
+      shortest_wait_for_suspects + 2 * (sweep_->last_answer_at() - sweep_->started());
   suspects_awaited_until_ = std::min(suspects_awaited_until_, environment_.now + wait);
 }
 
 /// A process that is left out costs the team its slot and its copies, so the leader doesn't go
 /// ahead with the first quorum. The first view waits longest, since processes start slowly.
 bool Proposer::has_waited_enough() const {
-  const Duration waited = environment_.now - sweep_->started();
   const bool late = environment_.view->number == 0
                         ? environment_.now - founded_ >= environment_.patience / 2
-                        : waited >= phase_limit;
+                        : sweep_->is_over();
   if (environment_.now >= suspects_awaited_until_) return late || misses_only_suspects();
   return std::ranges::all_of(sweep_->targets(),
                              [&](Rank rank) { return sweep_->has_answered(rank); });
@@ -157,15 +159,15 @@ bool Proposer::has_waited_enough() const {
 void Proposer::propose() {
   const View& view = *environment_.view;
   Ballot highest;
-  SharedView proposal;
-  std::vector<Rank> voters;
+  PackedView proposal;
+  std::vector<Rank> targets;
   std::vector<Rank> outsiders;
   for (const auto& [rank, promise] : promises_) {
+    targets.push_back(rank);
     if (!view.names(rank, promise.token)) {
       outsiders.push_back(rank);
       continue;
     }
-    voters.push_back(rank);
     if (promise.accepted && promise.accepted_in > highest) {
       highest = promise.accepted_in;
       proposal = promise.accepted;
@@ -177,12 +179,12 @@ void Proposer::propose() {
         plan_successor(view, promises_, view.number == 0 ? environment_.shape : view.shape);
     if (!planned) return fail(planned.error());
     if (hopes_for_better_than(**planned)) return fail(Ending::running);
-    proposal = std::move(*planned);
+    proposal = pack(**planned, &view);
   }
   promises_.clear();
   begin({.phase = Phase::accept, .ballot = sweep_->request().ballot, .proposal = proposal},
-        std::move(voters));
-  // One of them may have been the only way to a voter.
+        std::move(targets));
+  // They only learn the proposal. But one of them may have been the only way to a voter.
   for (const Rank rank : outsiders) sweep_->add_relay(rank);
 }
 

@@ -24,8 +24,8 @@ class Proposer {
 
   /// `obstacle` is passed on to the others, for the error that they give if no view comes.
   void lead(Ballot ballot, Ending obstacle);
-  /// Tells the members of the environment's view, which has just been chosen here.
-  void announce();
+  /// Tells the members of the environment's view, which has just been chosen here in that ballot.
+  void announce(Ballot ballot);
   void stop();
 
   /// The ballot for which it is preparing or accepting.
@@ -40,7 +40,7 @@ class Proposer {
   /// Each of these three gives its news once. The failure `running` is no obstacle: the leader
   /// hopes for a better view from another ballot.
   std::optional<SweepRequest> take_own_request() { return std::exchange(own_request_, {}); }
-  SharedView take_chosen() { return std::exchange(chosen_, {}); }
+  std::optional<SweepRequest> take_chosen() { return std::exchange(chosen_, {}); }
   std::optional<Ending> take_failure() { return std::exchange(failure_, {}); }
 
   void tick();
@@ -60,13 +60,13 @@ class Proposer {
 
   Environment& environment_;
   Instant founded_;
+  Instant led_at_;
   std::optional<Sweep> sweep_;
   Promises promises_;
   std::size_t votes_ = 0;
   bool first_has_voted_ = false;
   std::set<int> answering_machines_;
-  std::set<std::vector<Rank>> suspect_lists_;  ///< Those of the promises, each once.
-  Instant last_answer_at_;
+  std::set<std::vector<Rank>> suspect_lists_;  ///< The promises' `silent`, each once.
   Instant suspects_awaited_until_;
   bool has_asked_for_suspects_ = false;
   std::optional<std::uint32_t>
@@ -74,7 +74,7 @@ class Proposer {
   Instant hopeful_until_;
 
   std::optional<SweepRequest> own_request_;
-  SharedView chosen_;
+  std::optional<SweepRequest> chosen_;  ///< The accept that has had a quorum.
   std::optional<Ending> failure_;
 };
 

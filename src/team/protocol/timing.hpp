@@ -9,9 +9,7 @@ namespace orrery::team {
 
 inline constexpr Instant never = Instant::max();
 
-/// The most children that a process has in any tree.
-inline constexpr std::size_t fan_out = 32;
-/// A relay waits this long for each level below it, and then passes on the answers that it has.
+/// A relay holds an answer back for at most this long, to pass it on together with others.
 inline constexpr Duration relay_wait = 30ms;
 /// A leader repeats a request for those who haven't answered, at intervals that double.
 inline constexpr Duration first_retry = 100ms;
@@ -26,7 +24,7 @@ inline constexpr Duration phase_limit = 5s;
 inline constexpr Duration leader_lease = phase_limit + 1500ms;
 /// How long a spare that leaves waits for such a leader's next ballot, which follows a back-off.
 inline constexpr Duration leavers_wait_for_ballot = leader_lease + 2s;
-/// Members stand for leader in order. Each interval doubles the number that may.
+/// Members stand for leader in order. The number that may doubles at intervals that grow from this.
 inline constexpr Duration candidate_interval = 500ms;
 /// The interval at which `Ready` and `Ended` are repeated until they are answered.
 inline constexpr Duration repeat_interval = 500ms;
@@ -51,6 +49,8 @@ inline constexpr Duration wait_for_copies = 1500ms;
 /// For the same reason, a process's wish for a repair stays urgent for this many views.
 inline constexpr std::uint32_t urgent_repairs = 3;
 
+/// How many processes a leaver tells.
+inline constexpr std::size_t leavers_audience = 32;
 /// The most suspects in one promise. Those that the present view depends on come first.
 inline constexpr std::size_t suspect_limit = 32;
 /// The team stops after this many views in a row with neither a fault nor a new checkpoint.

@@ -1,10 +1,13 @@
 #include "team/protocol/view.hpp"
 
+#include <map>
+
 namespace orrery::team {
 
-SharedView View::founding(int rank_count) {
+SharedView View::founding(std::vector<int> machine_by_rank) {
   auto view = std::make_shared<View>();
-  view->entries.assign(rank_count, {.token = first_start});
+  view->layout = std::make_shared<Layout>(std::move(machine_by_rank));
+  view->entries.assign(view->layout->rank_count(), {.token = first_start});
   view->derive();
   return view;
 }
@@ -20,6 +23,16 @@ void View::derive() {
   for (Rank rank; rank.value < std::ssize(entries); ++rank.value) {
     if (has_member(rank)) members.push_back(rank);
     if (has_participant(rank)) participants.push_back(rank);
+  }
+  std::map<Layout::Block, Rank> speakers;
+  for (const Rank rank : participants) {
+    for (int level = 1; level <= layout->top_level(); ++level) {
+      const auto [speaker, speaks] = speakers.try_emplace(layout->block_of(rank, level), rank);
+      if (speaks) continue;
+      duties[rank.value].parent = speaker->second;
+      duties[speaker->second.value].children.push_back(rank);
+      break;
+    }
   }
 }
 

@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "orrery/types.hpp"
+#include "team/protocol/layout.hpp"
 
 namespace orrery::team {
 
@@ -116,6 +116,9 @@ struct View {
   struct Duties {
     Slot slot = no_slot;
     std::vector<Slot> holds;  ///< The slots whose shards it keeps, its own included.
+    /// In the participants' tree. It is the first of the smallest block that has one before it.
+    Rank parent = no_rank;
+    std::vector<Rank> children;  ///< In ascending order.
   };
 
   std::uint32_t number = 0;
@@ -142,6 +145,8 @@ struct View {
   /// How many checkpoints must be confirmed before this view is ended for a routine repair.
   std::uint32_t repair_after = 1;
 
+  std::shared_ptr<const Layout> layout;  ///< The same in all views, so it never travels.
+
   // `derive` computes these from the fields above.
   std::vector<Duties> duties;      ///< By rank in the job.
   std::vector<Rank> members;       ///< The voters, in ascending order.
@@ -149,7 +154,7 @@ struct View {
 
   /// View 0, which every process knows from the start. Its members are the first processes of all
   /// ranks, and it has no slots. The first working view is thus chosen like any other.
-  static std::shared_ptr<const View> founding(int rank_count);
+  static std::shared_ptr<const View> founding(std::vector<int> machine_by_rank);
 
   void derive();
 

@@ -1,4 +1,4 @@
-# Seven tempting simplifications of the protocol, each of which is unsafe. They are planted in a copy
+# Tempting simplifications of the protocol, each of which is unsafe. They are planted in a copy
 # of its sources, behind `takes(NAME)`, to show that the simulation notices what they break.
 
 include(${PROJECT_SOURCE_DIR}/cmake/Plant.cmake)
@@ -37,6 +37,30 @@ plant(DropCopiesAtTheNewView "gave up without cause" checkpoints.cpp
              });
     });
   }")
+
+plant(DecideAdoptsAnyProposal "has two successors" member.cpp "term_.accepted_in >= request->ballot"
+      "(term_.accepted_in >= request->ballot || TAKEN)")
+plant(SpeakerAcceptsForAll "has two successors" sweep.cpp
+      "  std::vector<Rank> speakers = delegate(environment_, std::move(onward), request.targets, false);
+  Gathering gathering{answer(),"
+      "  SweepReply own = answer();
+  std::vector<Rank> targets;
+  for (const Rank rank : request.targets) {
+    const bool votes_for_it = TAKEN && request.phase == Phase::accept && !own.acks.empty() &&
+                              environment_.view->has_member(rank) &&
+                              environment_.machine_of(rank) == environment_.machine_of(environment_.self.rank);
+    (votes_for_it ? own.acks : targets).push_back(rank);
+  }
+  std::vector<Rank> speakers = delegate(environment_, std::move(onward), targets, false);
+  Gathering gathering{own,")
+plant(NewcomerAccepts "has two successors" member.cpp "if (environment_.is_member()) reply.acks"
+      "if (environment_.is_member() || TAKEN) reply.acks")
+plant(DeadSpeakerSilencesItsMachine "for a speaker's fault" proposer.cpp "insert(promise.silent)"
+      "insert(TAKEN ? promise.suspects : promise.silent)")
+set(options_of_DecideAdoptsAnyProposal --duels)
+set(options_of_SpeakerAcceptsForAll --duels --machines 3 --ranks 3)
+set(options_of_NewcomerAccepts --duels)
+set(options_of_DeadSpeakerSilencesItsMachine --speakers)
 
 # This one is in the simulated world, whose copies then take 20 s.
 list(APPEND shortcuts DawdleBesideAFailingPath)

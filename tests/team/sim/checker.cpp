@@ -16,13 +16,17 @@ constexpr Duration time_to_return = 12s;
 void Checker::entered(const Process& process, const SharedView& view) {
   const auto [known, is_new] = views_.emplace(view->number, view);
   if (!is_new) {
-    return world_.timeline.require(
-        known->second == view || encode({0, CatchUp{view}}) == encode({0, CatchUp{known->second}}),
-        "view {} has two successors", view->number - 1);
+    return world_.timeline.require(known->second == view || *pack(*view) == *pack(*known->second),
+                                   "view {} has two successors", view->number - 1);
   }
   world_.timeline.trace("rank {} enters view {}: {} members, {} slots, from step {}",
                         process.rank().value, view->number, view->members.size(),
                         view->holders.size(), view->base.label.step);
+  for (Rank rank; rank.value < world_.size() && view->outcome == Ending::running; ++rank.value) {
+    world_.timeline.require(view->has_member(rank) || !world_.faults.spares(rank) || finished_at_,
+                            "view {} leaves out rank {} for a speaker's fault", view->number,
+                            rank.value);
+  }
   for (const auto& [number, step] : confirmed_steps_) note_confirmed(number, step);
   check_agreements();
 }
@@ -174,7 +178,7 @@ bool Checker::is_there(const View& view, Rank rank, int absent) const {
 
 bool Checker::may_stop(int absent) const {
   // A view that no survivor has learnt must be chosen again, by a quorum of the one before it.
-  SharedView last = View::founding(world_.size());
+  SharedView last = world_.founding;
   for (const Process& process : world_.processes) {
     if (process.killed() || world_.places[process.rank().value].machine == absent) continue;
     if (process.member().view()->number > last->number) last = process.member().view();

@@ -7,6 +7,7 @@
 // An agreement stands in the next view if all slots have recorded it, and only if all survivors
 // have. If it runs on for long enough, it also takes back every live process, and fills its slots
 // again. Each checkpoint is confirmed with as many copies, as far apart, as the members allow.
+// A speaker that dies or stops takes no other process out of a view.
 #pragma once
 
 #include <set>

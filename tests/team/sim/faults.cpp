@@ -16,6 +16,22 @@ std::size_t kind_of(const Message& message) {
   return request != nullptr ? static_cast<std::size_t>(request->phase) : message.body.index() + 3;
 }
 
+/// All that a speaker passes on: three requests, their replies, `Revoke`, `Ready` and `Confirmed`.
+constexpr std::size_t speakers_kind_count = 9;
+
+std::optional<std::size_t> speakers_kind_of(const Message& message) {
+  if (const auto* request = std::get_if<SweepRequest>(&message.body)) {
+    return static_cast<std::size_t>(request->phase);
+  }
+  if (const auto* reply = std::get_if<SweepReply>(&message.body)) {
+    return 3 + static_cast<std::size_t>(reply->phase);
+  }
+  if (std::holds_alternative<Revoke>(message.body)) return 6;
+  if (std::holds_alternative<Ready>(message.body)) return 7;
+  if (std::holds_alternative<Confirmed>(message.body)) return 8;
+  return std::nullopt;
+}
+
 }  // namespace
 
 void Faults::plan() {
@@ -65,6 +81,85 @@ void Faults::plan_kills(Duration length) {
   lasts_until(Instant{} + length);
 }
 
+void Faults::plan_for_speakers() {
+  auto& random = world_.random;
+  restart_percent_ = random.one_of({0, 100});
+  last_strike_by_ = Instant{} + 10s;
+  lasts_until(last_strike_by_);
+  const Trigger trigger{random.below(speakers_kind_count),
+                        static_cast<int>(random.below(world_.machine_count))};
+  const bool strikes_founding = random.one_in(4);
+  if (strikes_founding) speakers_trigger_ = trigger;
+  world_.timeline.after(random.between(Duration{1s}, Duration{2s}), [=, this] {
+    if (!strikes_founding) speakers_trigger_ = trigger;
+    ++revocations_;
+    world_.process({static_cast<int>(world_.random.below(world_.size()))}).revoke();
+  });
+}
+
+void Faults::plan_duels(Duration length) {
+  auto& random = world_.random;
+  loss_percent_ = random.one_of({5, 20, 40});
+  delay_percent_ = random.one_of({5, 30});
+  kills_in_agreement_percent_ = random.one_of({3, 10, 25});
+  last_strike_by_ = Instant{} + length;
+  lasts_until(last_strike_by_);
+  const Duration pace = random.one_of<Duration>({200ms, 1s});
+  for (Duration at = 0s; at < length; at += random.between(0s, pace)) {
+    const Rank rank{static_cast<int>(random.below(world_.size()))};
+    const auto before = std::make_shared<std::vector<Rank>>(
+        ranks_where([&](int other) { return other < rank.value; }));
+    world_.timeline.after(at, [=, this] { world_.process(rank).doubt(before); });
+    world_.timeline.after(at + random.up_to(pace),
+                          [=, this] { world_.process(rank).review(before); });
+  }
+}
+
+bool Faults::spares(Rank rank) const {
+  if (!speakers_trigger_ || rank == struck_speaker_) return false;
+  return cuts_.empty();
+}
+
+void Faults::observe_speakers(Rank sender, Rank to, const Message& message) {
+  const auto speaks = [&](Rank rank) {
+    return rank.value == 0 ||
+           world_.places[rank.value - 1].machine != world_.places[rank.value].machine;
+  };
+  if (struck_speaker_ || speakers_kind_of(message) != speakers_trigger_->kind) return;
+  // It may have sent some of its messages, or be about to get one.
+  const Rank victim = world_.random.one_in(2) ? sender : to;
+  if (speaks(victim) && speakers_trigger_->countdown-- == 0) strike_speaker(victim);
+}
+
+void Faults::strike_speaker(Rank speaker) {
+  auto& random = world_.random;
+  struck_speaker_ = speaker;
+  world_.timeline.trace("rank {} is struck at a message of kind {}", speaker.value,
+                        speakers_trigger_->kind);
+  switch (random.below(3)) {
+    case 0: return kill({speaker});
+    case 1: return stop(speaker, random.between(Duration{100ms}, Duration{12s}));
+    default: return cut_at(world_.places[speaker.value].machine, random.one_in(3));
+  }
+}
+
+void Faults::stop(Rank rank, Duration length) {
+  world_.timeline.trace("rank {} is stopped for {} ms", rank.value, length / 1ms);
+  world_.process(rank).pause_until(world_.timeline.now() + length);
+  lasts_until(world_.timeline.now() + length + detection_spread);
+  if (length < lease_duration) return;
+  world_.timeline.after(lease_duration, [this, rank] {
+    seems_stopped_ = rank;
+    review_everywhere({rank}, 0s, 100ms);
+  });
+  world_.timeline.after(length, [this, rank] {
+    seems_stopped_.reset();
+    world_.process(rank).review(
+        std::make_shared<std::vector<Rank>>(ranks_where([](int) { return true; })), true);
+    review_everywhere({rank}, 0s, 100ms);
+  });
+}
+
 void Faults::lose_machine(int machine) {
   const auto ranks = ranks_where([&](int at) { return world_.places[at].machine == machine; });
   for (const Rank rank : ranks) world_.process(rank).kill();
@@ -86,9 +181,9 @@ bool Faults::passes(Rank from, Rank to) {
 }
 
 bool Faults::seems_cut(Rank one, Rank other) const {
-  return std::ranges::any_of(cuts_, [&](const Cut& cut) {
-    return cut.noticed && (blocks(cut, one, other) || blocks(cut, other, one));
-  });
+  return other == seems_stopped_ || std::ranges::any_of(cuts_, [&](const Cut& cut) {
+           return cut.noticed && (blocks(cut, one, other) || blocks(cut, other, one));
+         });
 }
 
 bool Faults::drops_message() {
@@ -99,8 +194,14 @@ bool Faults::delays_message() {
   return world_.timeline.now() < last_strike_by_ && world_.random.percent(delay_percent_);
 }
 
-void Faults::observe(const Process& sender, const Message& message) {
+void Faults::observe(const Process& sender, Rank to, const Message& message) {
   if (world_.timeline.now() >= last_strike_by_) return;
+  const auto* request = std::get_if<SweepRequest>(&message.body);
+  if (request != nullptr && request->phase != Phase::prepare &&
+      world_.random.percent(kills_in_agreement_percent_)) {
+    kill({sender.rank()}, true);
+  }
+  if (speakers_trigger_) observe_speakers(sender.rank(), to, message);
   for (Trigger& trigger : triggers_) {
     if (trigger.kind != kind_of(message) || trigger.countdown-- != 0) continue;
     auto& random = world_.random;

@@ -30,6 +30,11 @@ class Faults {
   void plan_recurring();
   /// Kills a rank at random every 2 s for that long. Each is started again at once.
   void plan_kills(Duration length);
+  /// Revokes a view, and then kills, stops or cuts off a speaker as it passes a message on.
+  void plan_for_speakers();
+  /// For that long, processes wrongly suspect all before them, and so stand for leader. Messages
+  /// are lost and late, and ranks are killed and restarted in the midst of an accept or a decide.
+  void plan_duels(Duration length);
   /// Kills its ranks for good, which everybody knows at once.
   void lose_machine(int machine);
   [[nodiscard]] bool are_over() const;
@@ -43,13 +48,15 @@ class Faults {
   [[nodiscard]] Duration time_spent_flapping() const { return time_spent_flapping_; }
   /// Such a run may keep a machine from a slot for long, though not from holding copies.
   [[nodiscard]] bool has_run_of_outages() const { return has_run_of_outages_; }
+  /// Whether the plan has no fault that could excuse a view from naming that rank's first process.
+  [[nodiscard]] bool spares(Rank rank) const;
   [[nodiscard]] int revocations() const { return revocations_; }
 
   [[nodiscard]] bool passes(Rank from, Rank to);
   [[nodiscard]] bool seems_cut(Rank one, Rank other) const;
   bool drops_message();
   bool delays_message();
-  void observe(const Process& sender, const Message& message);
+  void observe(const Process& sender, Rank to, const Message& message);
   /// An operation between the two is stuck, so a cut that nobody has noticed is found.
   void notice_between(Rank one, Rank other);
   void announce_absence(Rank rank);
@@ -61,6 +68,9 @@ class Faults {
   };
 
   void strike(Rank victim);
+  void observe_speakers(Rank sender, Rank to, const Message& message);
+  void strike_speaker(Rank speaker);
+  void stop(Rank rank, Duration length);
   void kill(std::vector<Rank> ranks, bool returns_at_once = false);
   void cut_at(int machine, bool lasting);
   void pause(int machine, Duration length);
@@ -76,6 +86,9 @@ class Faults {
   std::deque<Cut> cuts_;
   std::vector<int> lasting_ends_;
   std::vector<Trigger> triggers_;
+  std::optional<Trigger> speakers_trigger_;
+  std::optional<Rank> struck_speaker_;
+  std::optional<Rank> seems_stopped_;
   std::vector<Rank> departed_;
   Instant last_strike_by_;
   Instant calm_from_;
@@ -85,6 +98,7 @@ class Faults {
   int loss_percent_ = 0;
   int delay_percent_ = 0;
   int restart_percent_ = 0;
+  int kills_in_agreement_percent_ = 0;
   int revocations_ = 0;
 };
 

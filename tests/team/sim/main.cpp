@@ -21,6 +21,9 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--recurring", options.recurring, "Begin with a run of outages or revocations");
   app.add_flag("--kills", options.kills,
                "Many kills with no checkpoint between, and no other fault");
+  app.add_flag("--speakers", options.speakers, "Strike a speaker in the midst of an agreement");
+  app.add_flag("--duels", options.duels,
+               "Have leaders compete all the time, and judge only safety");
   app.add_flag("--costs", options.costs, "Count the messages of a start and of one recovery");
   app.add_flag("--verbose", options.verbose, "Print the faults and views");
   CLI11_PARSE(app, argument_count, arguments);

@@ -1,7 +1,5 @@
 #include "team/sim/process.hpp"
 
-#include <cstring>
-
 #include "team/sim/world.hpp"
 
 namespace orrery::team::sim {
@@ -58,6 +56,13 @@ void Process::review(std::shared_ptr<const std::vector<Rank>> ranks, bool loses_
   });
 }
 
+void Process::doubt(std::shared_ptr<const std::vector<Rank>> ranks) {
+  handle([this, ranks = std::move(ranks)] {
+    for (const Rank other : *ranks) member_.suspect(other);
+    member_.revoke();
+  });
+}
+
 void Process::revoke() {
   handle([this] { member_.revoke(); });
 }
@@ -72,15 +77,15 @@ void Process::send(Rank to, Message message) {
   if (alive_) world_.send(*this, to, std::move(message));
 }
 
-int Process::machine_of(Rank rank) const {
-  return world_.places[rank.value].machine;
+SharedView Process::unpack(const PackedView& packed, const SharedView& own) {
+  SharedView& view = world_.unpacked[{packed, own}];
+  if (!view) view = Host::unpack(packed, own);
+  world_.timeline.require(view != nullptr, "a view does not survive its packing");
+  return view;
 }
 
 std::optional<Address> Process::next_address() {
-  if (!next_address_) {
-    const std::uint64_t serial = world_.timeline.step();
-    std::memcpy(next_address_.emplace().bytes.data(), &serial, sizeof(serial));
-  }
+  if (!next_address_) next_address_ = world_.open_endpoint(rank());
   return next_address_;
 }
 

@@ -25,13 +25,15 @@ class Process final : Host {
   void deliver(ShardId shard, Label label, std::uint32_t view);
   /// Brings the failure detector up to date about these ranks.
   void review(std::shared_ptr<const std::vector<Rank>> ranks, bool loses_them_first = false);
+  /// Takes them for lost, until the next review.
+  void doubt(std::shared_ptr<const std::vector<Rank>> ranks);
   void revoke();
   void pause_until(Instant until) { paused_until_ = std::max(paused_until_, until); }
   void kill();
 
  private:
   void send(Rank to, Message message) override;
-  [[nodiscard]] int machine_of(Rank rank) const override;
+  SharedView unpack(const PackedView& packed, const SharedView& own) override;
   std::optional<Address> next_address() override;
   bool enter_view(const SharedView& view, bool as_member) override;
   void leave_view() override { in_view_ = false; }

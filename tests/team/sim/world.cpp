@@ -2,8 +2,14 @@
 
 #include "team/protocol/codec.hpp"
 #include "team/sim/shortcut.hpp"
+#include "wire/identity.hpp"
 
 namespace orrery::team::sim {
+namespace {
+
+constexpr Duration length_of_duels = 20s;
+
+}  // namespace
 
 World::World(std::uint64_t seed, const Options& options) : timeline(seed, options.verbose) {
   const int most = random.one_in(100) ? options.most_machines : random.one_in(8) ? 40 : 7;
@@ -13,7 +19,9 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
   const int racks = random.one_in(3) ? random.between(1, machine_count) : 0;
   for (int machine = 0; machine < machine_count; ++machine) {
     const int rack = racks > 0 ? random.below(racks) : machine;
-    const int ranks = options.ranks > 0 ? options.ranks : random.between(1, most_ranks);
+    const int ranks = options.ranks > 0  ? options.ranks
+                      : options.speakers ? random.between(2, 5)
+                                         : random.between(1, most_ranks);
     places.insert(places.end(), ranks, {machine, options.costs ? machine : rack});
   }
   shape.slots = size() - (random.one_in(3) ? 0 : random.below(size() * 2 / 3 + 1));
@@ -36,10 +44,23 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
   timeline.trace("{} ranks on {} machines, {} to {} slots, {} copies", size(), machine_count,
                  shape.fewest_slots, shape.slots, shape.copies);
 
-  founding_ = View::founding(size());
+  std::vector<int> machines;
+  std::ranges::transform(places, std::back_inserter(machines), &Place::machine);
+  founding = View::founding(std::move(machines));
   current_.resize(size());
   for (Rank rank; rank.value < size(); ++rank.value) start_process(rank);
   if (options.costs) return;
+  if (options.duels) {
+    duels_ = true;
+    last_step = 1000;
+    faults.plan_duels(length_of_duels);
+    return;
+  }
+  if (options.speakers) {
+    step_time = std::max<Duration>(step_time, 500ms);
+    faults.plan_for_speakers();
+    return;
+  }
   if (options.kills) {
     step_time = 50s;
     last_step = 1;
@@ -58,6 +79,7 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
 
 void World::run() {
   if (meter_) return meter_->run();
+  if (duels_) return timeline.run_for(length_of_duels);
   const auto is_busy = [](const Process* process) { return process->alive(); };
   while (std::ranges::any_of(current_, is_busy) || !faults.are_over()) {
     timeline.run_for(1s);
@@ -77,12 +99,23 @@ void World::run() {
 void World::start_process(Rank rank) {
   const Token token = current_[rank.value] == nullptr ? first_start : Token{random.next() | 2};
   current_[rank.value] =
-      &processes.emplace_back(*this, Identity{rank, token, places[rank.value].rack}, founding_);
+      &processes.emplace_back(*this, Identity{rank, token, places[rank.value].rack}, founding);
+}
+
+Address World::open_endpoint(Rank rank) {
+  const int machine = places[rank.value].machine;
+  orrery::sim::Random agent(machine);
+  wire::EndpointAddress address{
+      .agent = {.incarnation = {agent.next()}, .machine = {static_cast<std::uint16_t>(machine)}},
+      .slot = {++endpoints_opened_[machine]}};
+  for (auto& byte : std::span(address.agent.address.host).last(4)) byte = agent.next();
+  address.agent.address.port = agent.next();
+  return std::bit_cast<Address>(address);
 }
 
 void World::send(Process& from, Rank to, Message message) {
   timeline.require(to != from.rank(), "rank {} sends to itself", to.value);
-  faults.observe(from, message);
+  faults.observe(from, to, message);
   if (!faults.passes(from.rank(), to) || faults.drops_message()) return;
   if (encodes_) {
     auto decoded = decode(encode(message), size());

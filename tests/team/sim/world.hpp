@@ -18,6 +18,8 @@ struct Options {
   bool verbose = false;
   bool recurring = false;  ///< Whether the faults come after a run of outages or of revocations.
   bool kills = false;      ///< Whether the faults are many kills with no checkpoint between.
+  bool speakers = false;   ///< Whether the one fault is aimed at a speaker.
+  bool duels = false;      ///< Whether leaders compete for a while, with only safety judged.
   bool costs = false;      ///< Whether to run the `Meter` in place of any faults.
 };
 
@@ -40,6 +42,8 @@ class World {
   /// The rank's latest process, which may be dead.
   Process& process(Rank rank) { return *current_[rank.value]; }
   void start_process(Rank rank);
+  /// Its address is as long as a real one when it is packed.
+  Address open_endpoint(Rank rank);
   void send(Process& from, Rank to, Message message);
   /// Either end of a shard's transfer asks for it.
   void ask_for_transfer(Rank from, Rank to, ShardId shard, std::uint32_t view);
@@ -48,10 +52,13 @@ class World {
   orrery::sim::Random& random = timeline.random;
   int machine_count = 0;
   std::vector<Place> places;  ///< By rank.
+  SharedView founding;
   Shape shape;
   std::uint64_t last_step = 0;
   Duration step_time{};
   std::deque<Process> processes;  ///< All that have ever run.
+  /// Each view is unpacked once for all who share its bytes and the view before, to save memory.
+  std::map<std::pair<PackedView, SharedView>, SharedView> unpacked;
   Checker checker{*this};
   Faults faults{*this};
 
@@ -59,12 +66,13 @@ class World {
   void finish_transfer(Process& from, Process& to, ShardId shard, std::uint32_t view);
 
   std::vector<Process*> current_;
+  std::map<int, std::uint16_t> endpoints_opened_;  ///< By machine.
   std::optional<Meter> meter_;
-  SharedView founding_;
   Duration latency_{};
   Duration transfer_time_{};
   bool lands_late_ = false;  ///< Whether a shard still arrives after an end has left the view.
   bool encodes_ = false;
+  bool duels_ = false;
   std::set<std::tuple<std::uint32_t, Rank, Rank, ShardId>> half_asked_;
 };
 
