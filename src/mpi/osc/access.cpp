@@ -9,6 +9,8 @@ namespace {
 /// The size of every predefined element divides this. Pairs have 6, 12 and 20 bytes.
 constexpr std::size_t granule = 480;
 constexpr std::size_t length_with_few_pieces = 200 * granule;
+/// The target copies one record out of a ring while the origin copies the next in.
+constexpr std::size_t length_in_ring = 48 * granule;
 /// At worst, each byte is a piece.
 constexpr std::size_t length_with_many_pieces = 16 * granule;
 static_assert(sizeof(Record) + length_with_few_pieces + Cursor::few_pieces * sizeof(Piece) <=
@@ -106,7 +108,7 @@ bool Transfer::can_be_in_place(const char* base) const {
          result_.all_of(has_whole_length);
 }
 
-bool Transfer::make_in_place(char* base, const Gate& gate) {
+bool Transfer::make_in_place(char* base, const AccumulateLock& lock) {
   Walk target(base, target_);
   Walk operand(access_.operand.base, operand_);
   Walk result(access_.result ? access_.result->base : nullptr, result_);
@@ -115,13 +117,13 @@ bool Transfer::make_in_place(char* base, const Gate& gate) {
     const std::size_t run = std::min({left, target.run(), operand.run(), result.run()});
     if (access_.is_atomic) {
       const Update update{target.here(), run, operand.here(), expected, result.here()};
-      if (const std::size_t made = update.make(form_, &gate); made < run) {
+      if (const std::size_t made = update.make(form_, lock, false); made < run) {
         skip(length_left_ - left + made);
         return false;
       }
     } else if (form_.fetches) {
       std::memmove(result.here(), target.here(), run);
-    } else if (!gate.copy(target.here(), operand.here(), run)) {
+    } else if (!lock.gate().copy(target.here(), operand.here(), run)) {
       return false;
     }
     if ((left -= run) == 0) break;
@@ -153,10 +155,12 @@ bool Transfer::try_directly(Origin& origin) const {
                                  .request = access_.request});
 }
 
-bool Transfer::issue_next(Origin& origin) {
-  const std::size_t length = std::min(
-      length_left_, target_.has_few_pieces() ? length_with_few_pieces : length_with_many_pieces);
+bool Transfer::issue_next(Origin& origin, bool through_ring) {
+  const std::size_t longest = through_ring ? length_in_ring : length_with_few_pieces;
+  const std::size_t length =
+      std::min(length_left_, target_.has_few_pieces() ? longest : length_with_many_pieces);
   const std::size_t operand_length = std::min(length, operand_left_);
+  has_begun_ = true;
   length_left_ -= length;
   operand_left_ -= operand_length;
   const Pieces pieces = target_.take(length);

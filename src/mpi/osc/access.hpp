@@ -44,12 +44,13 @@ class Transfer {
   [[nodiscard]] bool can_be_in_place(const char* base) const;
   /// Returns false if the gate has barred it. What is left of an accumulate can then be issued, and
   /// so can all of a put.
-  [[nodiscard]] bool make_in_place(char* base, const Gate& gate);
+  [[nodiscard]] bool make_in_place(char* base, const AccumulateLock& lock);
   /// Makes a contiguous put or get as one of Orrery's writes or reads, where that is the quicker
   /// way. Returns whether it has.
   bool try_directly(Origin& origin) const;
   /// There is always a first record. Returns whether there is another.
-  bool issue_next(Origin& origin);
+  bool issue_next(Origin& origin, bool through_ring);
+  [[nodiscard]] bool has_begun() const { return has_begun_; }
   /// For one that fetches in an epoch of MPI_Win_start.
   void mark_as_exposed() {
     form_.detail =
@@ -69,6 +70,7 @@ class Transfer {
   Cursor result_;
   std::size_t length_left_ = 0;
   std::size_t operand_left_ = 0;
+  bool has_begun_ = false;  ///< Whether it has issued a record.
 };
 
 }  // namespace orrery::mpi::osc

@@ -39,6 +39,7 @@ void Window::refuse_fence() {
 
 int Window::finish() {
   Lock held = service_.lock();
+  is_finishing_ = true;
   return pass_barrier(held);
 }
 
@@ -92,6 +93,12 @@ int Window::complete() {
   std::vector<Mark> marks;
   const std::vector<int> targets = *targets_;
   for (const int target : targets) {
+    // A live neighbour's answer would tell only of records, and of reads that came too late.
+    if (is_within_reach(target) && origin_.is_settled(target) && !has_read_[target] &&
+        !origin_.failed_stores.contains(target)) {
+      roster_.tell(target, {.kind = Kind::complete});
+      continue;
+    }
     await_transfers(held, target);
     // Only its target can tell that a store lies outside a dynamic window.
     if (flavor_ == MPI_WIN_FLAVOR_DYNAMIC)
@@ -137,7 +144,7 @@ void Window::take_complete(const Record& record) {
   if (has_read_right == false && record.fetches)
     return target_.refuse(record.sender, error_of_loss);
   if (!has_read_right.has_value()) completes_.emplace(record.sender, record.detail);
-  target_.answer(record.sender);
+  if (record.answered) target_.answer(record.sender);
 }
 
 std::optional<int> Window::awaited_origin() const {

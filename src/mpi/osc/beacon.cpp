@@ -1,11 +1,12 @@
 #include "mpi/osc/beacon.hpp"
 
 #include <linux/membarrier.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "mpi/osc/gate.hpp"
+#include <cstring>
 
 namespace orrery::mpi::osc {
 namespace {
@@ -22,12 +23,18 @@ bool has_few_addresses() {
 
 }  // namespace
 
+/// A core dump would fill in all its pages.
+Beacon::Beacon(Descriptor file, Mapping mapping)
+    : file_(std::move(file)), mapping_(std::move(mapping)) {
+  ::madvise(mapping_.start(), length, MADV_DONTDUMP);
+}
+
 std::optional<Beacon> Beacon::make() {
   if (!Gate::is_possible() || has_few_addresses() ||
       !membarrier(MEMBARRIER_CMD_REGISTER_GLOBAL_EXPEDITED))
     return std::nullopt;
-  Descriptor file = make_nameless_file(sizeof(Page));
-  auto mapping = Mapping::of_open_file(file, sizeof(Page));
+  Descriptor file = make_nameless_file("orrery-beacon", length);
+  auto mapping = Mapping::of_open_file(file, length);
   if (!mapping) return std::nullopt;
   Beacon beacon(std::move(file), std::move(*mapping));
   beacon.page().process = ::getpid();
@@ -41,8 +48,25 @@ std::optional<Beacon> Beacon::make() {
 }
 
 std::optional<Beacon> Beacon::find(const FileHandle& handle) {
-  auto mapping = Mapping::of_open_file(handle.open(), sizeof(Page));
+  auto mapping = Mapping::of_open_file(handle.open(), length);
   return mapping ? std::optional(Beacon({}, std::move(*mapping))) : std::nullopt;
+}
+
+std::size_t Beacon::add_header(std::size_t places, std::uint64_t window) {
+  const std::size_t needed = Header::length_for(places);
+  const auto vacant = vacant_.extract(places);
+  if (!vacant && needed > length - used_) return 0;
+  const std::size_t offset = vacant ? vacant.mapped() : std::exchange(used_, used_ + needed);
+  Header& header = header_at(offset);
+  if (vacant) std::memset(static_cast<void*>(&header), 0, needed);
+  header.places = places;
+  header.window = window;
+  return offset;
+}
+
+void Beacon::remove_header(std::size_t offset) {
+  header_at(offset).window = 0;
+  vacant_.emplace(header_at(offset).places, offset);
 }
 
 }  // namespace orrery::mpi::osc

@@ -6,6 +6,7 @@
 
 #include "mpi/coll/supervisor.hpp"
 #include "mpi/osc/roster.hpp"
+#include "mpi/pml/waiter.hpp"
 
 namespace orrery::mpi::osc {
 namespace {
@@ -27,10 +28,6 @@ void abandon(std::vector<std::byte> buffer, MPI_Comm comm) {
   const std::scoped_lock held(mutex);
   buffers.push_back(std::move(buffer));
   OBJ_RETAIN(comm);
-}
-
-bool has_ended(MPI_Request request) {
-  return __atomic_load_n(&request->req_complete, __ATOMIC_ACQUIRE) == REQUEST_COMPLETED;
 }
 
 }  // namespace
@@ -135,8 +132,8 @@ class Conference::Trade {
 };
 
 bool Conference::await(MPI_Request request) const {
-  while (!has_ended(request)) {
-    opal_progress();
+  for (pml::Waiter waiter; !has_ended(request);) {
+    pml::Messenger::instance != nullptr ? waiter.wait_for(request) : void(opal_progress());
     if (!has_ended(request) && (has_lost_one() || coll::Supervisor::is_broken(comm_))) return false;
   }
   return true;

@@ -21,29 +21,33 @@ struct Card {
   bool wants_own_pages = false;
   std::optional<Key> key;
   FileHandle beacon;
-  FileHandle file;
+  std::size_t header = 0;  ///< Its offset in the beacon, if there is one.
+  FileHandle file;         ///< Of an allocated part.
 };
 
-std::size_t length_of_file(int members, int flavor, std::size_t size) {
-  return Neighbours::length_of_gates(members) + (flavor == MPI_WIN_FLAVOR_ALLOCATE ? size : 0);
-}
-
-/// An allocated part moves into the file. Private memory came first, as that is refused if the size
+/// An allocated part moves into a file. Private memory came first, as that is refused if the size
 /// is hopeless.
-Descriptor offer_file(int members, Module& module, Wish& wish) {
-  const std::size_t length = length_of_file(members, wish.flavor, wish.size);
-  Descriptor file = make_nameless_file(length);
-  module.own_file = Mapping::of_open_file(file, length);
-  if (!module.own_file) return {};
-  if (wish.flavor == MPI_WIN_FLAVOR_ALLOCATE) {
-    module.memory.reset();
-    wish.base = module.own_file->start() + Neighbours::length_of_gates(members);
-  }
+Descriptor offer_file(Module& module, Wish& wish) {
+  Descriptor file = make_nameless_file("orrery-window", wish.size);
+  auto mapping = Mapping::of_open_file(file, wish.size);
+  if (!mapping) return {};
+  module.memory = std::move(mapping);
+  wish.base = module.memory->start();
   return file;
 }
 
+/// The members that are on this machine, by their places.
+std::vector<int> local_members(const Conference& conference) {
+  std::vector<int> ranks;
+  for (int rank = 0; rank < std::ssize(conference.members()); ++rank) {
+    if (rank == conference.own_rank() || conference.is_local(rank)) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
 /// `file` must stay open until all members have the window.
-Card prepare(Service* service, int members, Module& module, Wish& wish, Descriptor& file) {
+Card prepare(Service* service, const Conference& conference, Module& module, Wish& wish,
+             Descriptor& file) {
   Card card{.size = wish.size,
             .unit = wish.unit,
             .span = wish.size,
@@ -55,15 +59,16 @@ Card prepare(Service* service, int members, Module& module, Wish& wish, Descript
     wish.base = module.memory->start();
   }
   if (wish.wants_own_pages) card.span = in_whole_pages(wish.size);
-  if (service->beacon() &&
-      (wish.flavor == MPI_WIN_FLAVOR_ALLOCATE || wish.flavor == MPI_WIN_FLAVOR_SHARED)) {
-    file = offer_file(members, module, wish);
-    card.file = FileHandle::of(file);
-    card.beacon = service->beacon()->handle();
-  }
+  std::optional<Beacon>& beacon = service->beacon();
+  if (beacon && wish.flavor == MPI_WIN_FLAVOR_ALLOCATE) file = offer_file(module, wish);
+  card.file = FileHandle::of(file);
   const Service::Lock held = service->lock();
   card.address = service->exchange().address();
   card.window = service->new_number();
+  if (beacon) {
+    card.beacon = beacon->handle();
+    card.header = module.header = beacon->add_header(local_members(conference).size(), card.window);
+  }
   // A dynamic window has no base, and a shared one has none yet.
   if (wish.base != nullptr) module.region = service->exchange().expose({wish.base, wish.size});
   if (module.region) card.key = module.region->key();
@@ -132,23 +137,25 @@ int share_memory(const Conference& conference, const std::vector<Card>& cards, i
 
 Neighbours meet_neighbours(Service& service, const std::vector<Card>& cards,
                            const Conference& conference, const Wish& wish, const Module& module) {
-  if (!module.own_file) return {};
-  const int members = static_cast<int>(cards.size());
-  Neighbours neighbours(members, conference.own_rank());
-  neighbours.add(conference.own_rank(),
-                 {*service.beacon(), reinterpret_cast<Gate*>(module.own_file->start()),
-                  static_cast<char*>(wish.base)});
-  for (int rank = 0; rank < members; ++rank) {
+  const int own = conference.own_rank();
+  if (cards[own].header == 0) return {};
+  const std::vector<int> ranks = local_members(conference);
+  const bool is_mappable = cards[own].file || !module.shared_parts.empty();
+  Neighbours neighbours(static_cast<int>(cards.size()));
+  const Beacon& own_beacon = *service.beacon();
+  neighbours.add({own, static_cast<int>(std::ranges::find(ranks, own) - ranks.begin()),
+                  cards[own].window, own_beacon, own_beacon.header_at(cards[own].header),
+                  is_mappable ? static_cast<char*>(wish.base) : nullptr});
+  for (int place = 0; place < std::ssize(ranks); ++place) {
+    const int rank = ranks[place];
     const Card& card = cards[rank];
-    if (rank == conference.own_rank() || !card.file || !conference.is_local(rank)) continue;
+    if (rank == own || card.header == 0) continue;
     const Beacon* beacon = service.find_beacon(conference.members()[rank], card.beacon);
-    auto mapping =
-        Mapping::of_open_file(card.file.open(), length_of_file(members, wish.flavor, card.size));
-    if (beacon == nullptr || !mapping) continue;
-    char* start = mapping->start();
-    char* base = module.shared_parts.empty() ? start + Neighbours::length_of_gates(members)
-                                             : static_cast<char*>(module.shared_parts[rank].start);
-    neighbours.add(rank, {*beacon, reinterpret_cast<Gate*>(start), base, std::move(mapping)});
+    if (beacon == nullptr || beacon->header_at(card.header).places != ranks.size()) continue;
+    auto mapping = card.file ? Mapping::of_open_file(card.file.open(), card.size) : std::nullopt;
+    void* base = module.shared_parts.empty() ? nullptr : module.shared_parts[rank].start;
+    neighbours.add({rank, place, card.window, *beacon, beacon->header_at(card.header),
+                    mapping ? mapping->start() : static_cast<char*>(base), std::move(mapping)});
   }
   return neighbours;
 }
@@ -171,9 +178,12 @@ int open_window(Service& service, const std::vector<Card>& cards, const Conferen
     service.recognize(peer, conference.members()[members.size()]);
     members.push_back({peer, card.window, card.size, card.unit, card.key});
   }
-  module.window.emplace(service,
-                        Roster(service.exchange(), std::move(members), conference.own_rank()),
-                        std::move(neighbours), module.region, wish.base, wish.flavor);
+  for (const auto& each : neighbours.all())
+    service.exchange().use_inbox(members[each->rank].peer, each->beacon.inbox());
+  module.window.emplace(
+      service,
+      Roster(service.exchange(), std::move(members), conference.own_rank(), std::move(neighbours)),
+      module.region, wish.base, wish.flavor);
   return MPI_SUCCESS;
 }
 
@@ -186,8 +196,7 @@ tl::expected<std::unique_ptr<Module>, int> create_module(Service* service, Looko
   if (const int error = conference.enter()) return tl::unexpected(error);
   std::vector<Card> cards;
   Descriptor file;
-  int error =
-      gather_cards(conference, prepare(service, ompi_comm_size(comm), *module, wish, file), cards);
+  int error = gather_cards(conference, prepare(service, conference, *module, wish, file), cards);
   if (wish.flavor == MPI_WIN_FLAVOR_SHARED) {
     error = share_memory(conference, cards, error, *module);
     if (error == MPI_SUCCESS) wish.base = module->shared_parts[conference.own_rank()].start;

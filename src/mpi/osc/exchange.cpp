@@ -15,6 +15,10 @@ constexpr Tag farewell{~std::uint64_t{0}};
 constexpr Tag receipt{farewell.value - 1};
 /// Likewise: once this has come through, both ends send again all that they have kept.
 constexpr Tag plea{farewell.value - 2};
+/// Likewise: there are parcels in a ring.
+constexpr Tag call{farewell.value - 3};
+/// So much is published at once, so that both ends of a ring copy at the same time.
+constexpr std::size_t most_staged = 4 << 10;
 constexpr auto pause_between_pleas = std::chrono::milliseconds(50);
 /// A receipt is sent for this many bytes, unless a parcel has gone the other way meanwhile.
 constexpr std::size_t most_untold = 32 << 10;
@@ -72,7 +76,47 @@ Result<std::vector<Peer>> Exchange::meet(std::span<const Address> addresses) {
   return met;
 }
 
+void Exchange::use_inbox(Inbox& inbox) {
+  if (!patient_) shared_->inlets.emplace(inbox);
+}
+
+void Exchange::use_inbox(Peer peer, Inbox& inbox) {
+  std::optional<Outlet>& outlet = channels_[peer.value].outlet;
+  if (shared_->inlets && peer != self && !outlet) outlet.emplace(inbox, address_);
+}
+
+Outlet* Exchange::outlet_to(Peer peer) {
+  Channel& channel = channels_[peer.value];
+  const bool has_one = channel.outlet && channel.loss == Cause::none && channel.outlet->is_usable();
+  return has_one ? &*channel.outlet : nullptr;
+}
+
+bool Exchange::is_congested(Peer to) {
+  if (Outlet* outlet = outlet_to(to)) return !outlet->has_room(longest_parcel);
+  return departing_bytes_ >= (channels_[to.value].departing_bytes > 0 ? 1 : 3) * most_departing;
+}
+
+/// There each record is a parcel of its own.
+char* Exchange::append_in_ring(Peer to, std::size_t length) {
+  Outlet* outlet = outlet_to(to);
+  if (outlet == nullptr) return nullptr;
+  if (outlet->staged_bytes() >= most_staged) publish(to);
+  if (!outlet->has_room(length)) return nullptr;
+  Channel& channel = channels_[to.value];
+  if (!channel.open.empty()) send(to);
+  if (outlet->staged_bytes() == 0 && (begun_.empty() || begun_.back() != to)) begun_.push_back(to);
+  note_ring_use();
+  return outlet->stage(channel.sent++, length);
+}
+
+/// If the call is refused, the receiver's next look finds the parcel.
+void Exchange::publish(Peer to) {
+  std::optional<Outlet>& outlet = channels_[to.value].outlet;
+  if (outlet && outlet->publish()) static_cast<void>(group_.send_buffered(to, call, {}));
+}
+
 char* Exchange::append(Peer to, std::size_t length) {
+  if (char* room = append_in_ring(to, length)) return room;
   Parcel& parcel = channels_[to.value].open;
   if (parcel.size() + length > longest_parcel) send(to);
   if (parcel.empty()) begun_.push_back(to);
@@ -88,6 +132,7 @@ void Exchange::dispatch() {
 
 /// A parcel usually needs no request, since its loss shows as that of its peer.
 void Exchange::send(Peer to) {
+  publish(to);
   Channel& channel = channels_[to.value];
   if (channel.open.empty()) return;
   if (!patient_ && to != self && channel.loss == Cause::none &&
@@ -127,11 +172,11 @@ bool Exchange::advance(Listener& listener) {
   listen();
   // Without a receive, nothing would tell of a loss or a return.
   unsigned due = idle_berths_ == berth_count ? all_cookies : 0;
-  due |= due_->load(std::memory_order_relaxed) != 0 ? due_->exchange(0) : take_cookies({});
-  if (due != 0) {
-    worked |= take_arrivals(due, listener);
-    worked |= take_events(listener);
-  }
+  std::atomic<unsigned>& taken = shared_->due;
+  due |= taken.load(std::memory_order_relaxed) != 0 ? taken.exchange(0) : take_cookies({});
+  if (due != 0) worked |= take_arrivals(due, listener);
+  worked |= take_ring_parcels(listener);
+  if (due != 0) worked |= take_events(listener);
   if ((due & 1U << transfer_cookie) != 0) worked |= listener.settle_transfers();
   settle_departures(listener);
   plead();
@@ -152,8 +197,11 @@ unsigned Exchange::take_cookies(Timeout timeout) const {
 }
 
 void Exchange::wait(Timeout timeout) const {
-  const unsigned cookies = take_cookies(timeout);
-  due_->fetch_or(cookies != 0 ? cookies : all_cookies);
+  const auto wait_at_endpoint = [&] {
+    const unsigned cookies = take_cookies(timeout);
+    shared_->due.fetch_or(cookies != 0 ? cookies : all_cookies);
+  };
+  shared_->inlets ? shared_->inlets->sleep(wait_at_endpoint) : wait_at_endpoint();
 }
 
 std::optional<Region> Exchange::expose(Bytes memory) const {
@@ -196,10 +244,19 @@ bool Exchange::take_events(Listener& listener) {
   return any;
 }
 
+bool Exchange::take_ring_parcels(Listener& listener) {
+  return shared_->inlets && shared_->inlets->drain(peers_, [&](Peer from, std::uint64_t number,
+                                                               std::span<const char> parcel) {
+    note_ring_use();
+    if (loss_of(from) == Cause::none) take_parcel(from, Tag{number}, parcel, listener);
+  });
+}
+
 bool Exchange::take_own_parcels(Listener& listener) {
+  if (own_parcels_.empty()) return false;
   const std::vector<Parcel> parcels = std::exchange(own_parcels_, {});
   for (const Parcel& parcel : parcels) listener.take(self, parcel);
-  return !parcels.empty();
+  return true;
 }
 
 void Exchange::listen() {
@@ -230,9 +287,11 @@ bool Exchange::take_arrivals(unsigned due, Listener& listener) {
 void Exchange::take_arrival(const Completion& message, const Parcel& buffer, Listener& listener) {
   const Peer from = message.peer;
   if (from.value < 0) return;
+  if (message.tag == call) shared_->inlets->note_call();
   if (message.tag == farewell) return give_up(from, Cause::peer_returned, listener);
   Channel& channel = channels_[from.value];
   if (channel.loss != Cause::none) return bid_farewell(from);
+  if (message.tag == call) return;
   while (channel.kept.size() > channel.sent - message.immediate) channel.kept.pop_front();
   if (message.tag == plea) return send_again(from);
   if (message.tag == receipt) return;
@@ -320,8 +379,10 @@ void Exchange::lose(Peer peer, Cause cause, Listener& listener) {
   if (!bear_with(peer, cause)) give_up(peer, cause, listener);
 }
 
+/// What the peer has put into its ring counts, as a message would that had come before the news.
 void Exchange::give_up(Peer peer, Cause cause, Listener& listener) {
   if (peer.value <= self.value || loss_of(peer) != Cause::none) return;
+  take_ring_parcels(listener);
   channels_[peer.value].loss = cause;
   channels_[peer.value].early.clear();
   channels_[peer.value].kept.clear();

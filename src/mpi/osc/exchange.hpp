@@ -2,7 +2,8 @@
 //
 // It has an endpoint of its own, so it works beside any messaging component, and beside a program
 // that joins the job by itself. A parcel's tag is its number, since messages may finish in any
-// order. A peer that has been lost stays lost, and is told so if it returns.
+// order, and a neighbour's ring may pass them. A peer that has been lost stays lost, and is told so
+// if it returns.
 //
 // A patient exchange loses only a peer that has died. It keeps each parcel until that is known to
 // have been taken, and sends it again after a cut or a stop.
@@ -19,6 +20,7 @@
 #include <span>
 #include <vector>
 
+#include "mpi/osc/parcel_rings.hpp"
 #include "orrery/orrery.hpp"
 #include "wire/contexts.hpp"
 
@@ -28,10 +30,11 @@ using Clock = std::chrono::steady_clock;
 /// A process, by its place among all that this one has met. This one is 0.
 using Peer = Rank;
 
-/// Only `wait` and `remind` may be called beside another call.
+/// Only `wait`, `remind` and `ring_uses` may be called beside another call.
 class Exchange {
  public:
   static constexpr std::size_t longest_parcel = 128 << 10;
+  static_assert(longest_parcel < ParcelRing::excess);
 
   class Listener {
    public:
@@ -49,6 +52,15 @@ class Exchange {
 
   [[nodiscard]] const Address& address() const { return address_; }
   Result<std::vector<Peer>> meet(std::span<const Address> addresses);
+  /// This process's own comes first. A patient exchange uses none, as it must keep each parcel.
+  void use_inbox(Inbox& inbox);
+  void use_inbox(Peer peer, Inbox& inbox);
+  /// Null if there is no ring to that peer.
+  [[nodiscard]] Outlet* outlet_to(Peer peer);
+  /// It grows with each parcel that enters or leaves a ring.
+  [[nodiscard]] std::uint64_t ring_uses() const {
+    return shared_->ring_uses.load(std::memory_order_relaxed);
+  }
   /// `Cause::none` unless the peer has been lost.
   [[nodiscard]] Cause loss_of(Peer peer) const { return channels_[peer.value].loss; }
   void give_up(Peer peer, Cause cause, Listener& listener);
@@ -66,14 +78,12 @@ class Exchange {
     return group_.start_probe(peer, wire::tag_of(wait));
   }
   /// Has the next `advance` look at everything, even if nothing has arrived.
-  void remind() const { due_->fetch_or(all_cookies); }
+  void remind() const { shared_->due.fetch_or(all_cookies); }
   [[nodiscard]] bool is_sending() const { return !departures_.empty(); }
 
   /// Whether so much waits to leave that a long answer to that peer had better not be made yet. One
   /// for which nothing waits gets more room, so that silent peers don't hold the others up.
-  [[nodiscard]] bool is_congested(Peer to) const {
-    return departing_bytes_ >= (channels_[to.value].departing_bytes > 0 ? 1 : 3) * most_departing;
-  }
+  [[nodiscard]] bool is_congested(Peer to);
 
   /// Nothing if the pin budget has no room. Nothing either if the exchange is patient, since a
   /// write can't be made again after a cut.
@@ -99,6 +109,14 @@ class Exchange {
     std::deque<std::shared_ptr<Parcel>> kept;  ///< The latest that were sent.
     std::size_t untold = 0;  ///< The bytes taken since the peer last heard of `taken`.
     std::size_t departing_bytes = 0;
+    std::optional<Outlet> outlet;
+  };
+
+  /// What is used without the service's lock.
+  struct Shared {
+    std::atomic<unsigned> due;  ///< The bits of the cookies that `wait` has taken.
+    std::atomic<std::uint64_t> ring_uses;
+    std::optional<Inlets> inlets;
   };
 
   /// Requests come after their buffers, so that they are dropped first.
@@ -116,6 +134,10 @@ class Exchange {
 
   Exchange(Endpoint endpoint, Group group, bool patient);
 
+  char* append_in_ring(Peer to, std::size_t length);
+  void publish(Peer to);
+  bool take_ring_parcels(Listener& listener);
+  void note_ring_use() { shared_->ring_uses.store(ring_uses() + 1, std::memory_order_relaxed); }
   void send(Peer to);
   void depart(Peer to, Tag number, std::shared_ptr<Parcel> parcel);
   void post(Departure& departure);
@@ -150,8 +172,7 @@ class Exchange {
   std::size_t departing_bytes_ = 0;
   std::array<Berth, berth_count> berths_;
   unsigned idle_berths_ = berth_count;
-  /// The bits of the cookies that `wait` has taken.
-  std::unique_ptr<std::atomic<unsigned>> due_ = std::make_unique<std::atomic<unsigned>>();
+  std::unique_ptr<Shared> shared_ = std::make_unique<Shared>();
   Clock::time_point looks_at_all_from_;
   Clock::time_point listens_from_;
   std::set<Peer> disturbed_;  ///< A parcel to or from these may have gone missing.

@@ -1,10 +1,12 @@
 #include "mpi/osc/gate.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #if defined(__x86_64__) && __has_include(<sys/rseq.h>)
 #include <sys/rseq.h>
+#include <xmmintrin.h>
 
 // The frame of a sequence. It runs from label 1 to label 2, and the kernel sends a thread that it
 // has interrupted there to label 4. The stores are skipped unless `passed` is set. It stays clear
@@ -116,6 +118,25 @@ bool Gate::copy(char* to, const char* from, std::size_t length) const {
   return true;
 }
 
+/// Each store ends its sequence, so one that is interrupted has not been made.
+std::size_t Gate::store_while(const std::atomic<std::uint64_t>& word, std::uint64_t value, Cell* to,
+                              std::span<const Cell> cells) const {
+  for (const Cell& cell : cells) {
+    std::uintptr_t passed = 0;
+    unsigned tries = most_tries;
+    asm volatile(ORRERY_THROUGH_GATE("cmp %[value], %[word]\n"
+                                     "sete %b[passed]\n"
+                                     "jne 2f\n"
+                                     "movaps %[cell], %[to]")
+                 : [to] "=m"(*to++), ORRERY_GATE_OUTPUTS
+                 : [cell] "x"(std::bit_cast<__m128>(cell)), [word] "m"(word), [value] "r"(value),
+                   ORRERY_GATE_INPUTS(is_open_)
+                 : "cc");
+    if (passed == 0) return &cell - cells.data();
+  }
+  return cells.size();
+}
+
 Gate::Swap Gate::swap(Cell* cell, Cell& expected, Cell wanted) const {
   std::uintptr_t passed = 0;
   unsigned tries = most_tries;
@@ -150,6 +171,11 @@ bool Gate::is_possible() {
 
 bool Gate::copy(char*, const char*, std::size_t) const {
   return false;
+}
+
+std::size_t Gate::store_while(const std::atomic<std::uint64_t>&, std::uint64_t, Cell*,
+                              std::span<const Cell>) const {
+  return 0;
 }
 
 Gate::Swap Gate::swap(Cell*, Cell&, Cell) const {

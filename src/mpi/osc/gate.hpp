@@ -6,12 +6,14 @@
 // with the look. If that keeps happening it is barred, as by a shut gate.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/types.h>
 
 #include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 namespace orrery::mpi::osc {
 
@@ -19,7 +21,7 @@ namespace orrery::mpi::osc {
 struct alignas(16) Cell : std::array<std::uint64_t, 2> {};
 
 /// It lies in shared memory, where it begins shut.
-class alignas(64) Gate {
+class Gate {
  public:
   enum class Swap : std::uint8_t { done, differed, barred };
   /// It names a thread that is within an access, or is 0.
@@ -27,6 +29,11 @@ class alignas(64) Gate {
 
   /// Whether this processor, kernel and C library have the means. If not, no gate may be opened.
   static bool is_possible();
+
+  static pid_t own_thread();
+  /// Returns once that thread has been off its core, and so is in no sequence that it began before
+  /// this call, or once it `has_left` by itself.
+  static void outlast(pid_t process, pid_t thread, absl::FunctionRef<bool()> has_left);
 
   void open() { is_open_ = true; }
   /// Returns once no thread of the gate's user, which is that process, can store through it.
@@ -40,6 +47,9 @@ class alignas(64) Gate {
 
   /// Returns false if it was barred before the end. One aligned word is one store.
   [[nodiscard]] bool copy(char* to, const char* from, std::size_t length) const;
+  /// Each store also needs the word to have that value. Returns exactly how many it has made.
+  [[nodiscard]] std::size_t store_while(const std::atomic<std::uint64_t>& word, std::uint64_t value,
+                                        Cell* to, std::span<const Cell> cells) const;
   /// Sets `expected` to what it has found.
   Swap swap(Cell* cell, Cell& expected, Cell wanted) const;
   /// The same for the owner of the memory, which passes no gate.
@@ -50,7 +60,7 @@ class alignas(64) Gate {
   static constexpr std::size_t longest_stretch = 32 << 10;
 
   std::atomic<bool> is_open_;
-  std::array<Lane, 15> lanes_;
+  std::array<Lane, 14> lanes_;
 };
 
 }  // namespace orrery::mpi::osc

@@ -38,11 +38,16 @@ Activity activity_of(pid_t process, pid_t thread) {
   return activity;
 }
 
-void outlast(const Gate::Lane& lane, pid_t process) {
-  const pid_t thread = lane;
-  if (thread == 0) return;
+}  // namespace
+
+pid_t Gate::own_thread() {
+  thread_local const pid_t thread = ::gettid();
+  return thread;
+}
+
+void Gate::outlast(pid_t process, pid_t thread, absl::FunctionRef<bool()> has_left) {
   const Activity first = activity_of(process, thread);
-  for (int asleep = 0; asleep < rounds_of_sleep && lane == thread;) {
+  for (int asleep = 0; asleep < rounds_of_sleep && !has_left();) {
     ::syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL_EXPEDITED, 0, 0);
     std::this_thread::sleep_for(pause_between_rounds);
     const Activity now = activity_of(process, thread);
@@ -51,10 +56,8 @@ void outlast(const Gate::Lane& lane, pid_t process) {
   }
 }
 
-}  // namespace
-
 Gate::Lane* Gate::enter() {
-  thread_local const pid_t thread = ::gettid();
+  const pid_t thread = own_thread();
   for (Lane& lane : lanes_) {
     if (pid_t vacant = 0; lane.compare_exchange_strong(vacant, thread)) return &lane;
   }
@@ -63,7 +66,9 @@ Gate::Lane* Gate::enter() {
 
 void Gate::shut(pid_t process) {
   is_open_ = false;
-  for (const Lane& lane : lanes_) outlast(lane, process);
+  for (const Lane& lane : lanes_) {
+    if (const pid_t thread = lane) outlast(process, thread, [&] { return lane != thread; });
+  }
 }
 
 }  // namespace orrery::mpi::osc

@@ -57,10 +57,10 @@ Descriptor make_shared_file(std::size_t length, FileName* name) {
 }
 
 /// A file that outgrew the limit would raise a signal.
-Descriptor make_nameless_file(std::size_t length) {
+Descriptor make_nameless_file(const char* label, std::size_t length) {
   rlimit limit{};
   if (::getrlimit(RLIMIT_FSIZE, &limit) != 0 || length > limit.rlim_cur) return {};
-  Descriptor file(::memfd_create("orrery-window", MFD_CLOEXEC));
+  Descriptor file(::memfd_create(label, MFD_CLOEXEC));
   if (!file || ::ftruncate(file.get(), static_cast<off_t>(length)) != 0) return {};
   return file;
 }

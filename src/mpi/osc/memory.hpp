@@ -19,8 +19,9 @@ using FileName = std::array<char, 1024>;
 /// `name` unless that is null.
 Descriptor make_shared_file(std::size_t length, FileName* name);
 
-/// Zeroed memory, whose pages are taken as they are touched. The descriptor may be empty.
-Descriptor make_nameless_file(std::size_t length);
+/// Zeroed memory, whose pages are taken as they are touched. The descriptor may be empty. The
+/// label shows in /proc.
+Descriptor make_nameless_file(const char* label, std::size_t length);
 
 /// How another process of this machine opens such a file, while its maker keeps the descriptor.
 struct FileHandle {

@@ -121,6 +121,7 @@ int free_window(MPI_Win handle) {
   const int error = finalizing ? MPI_SUCCESS : of(handle).finish();
   of(handle).close(finalizing || error != MPI_SUCCESS);
   module_of(handle).region.reset();
+  if (error == MPI_SUCCESS && !finalizing) of(handle).remove_header(module_of(handle).header);
   if (error == MPI_SUCCESS) delete &module_of(handle);
   return error;
 }

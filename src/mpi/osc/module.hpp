@@ -21,7 +21,7 @@ struct Module : ompi_osc_base_module_t {
   static bool is_in(MPI_Win handle);
 
   std::optional<Mapping> memory;
-  std::optional<Mapping> own_file;  ///< The one that the neighbours map too.
+  std::size_t header = 0;  ///< Its offset in the beacon, if there is one.
   std::optional<Region> region;
   std::vector<SharedPart> shared_parts;
   std::optional<Window> window;

@@ -2,24 +2,22 @@
 
 namespace orrery::mpi::osc {
 
-std::size_t Neighbours::length_of_gates(int members) {
-  return in_whole_pages(members * sizeof(Gate));
-}
-
-void Neighbours::add(int rank, Neighbour neighbour) {
-  by_rank_[rank] = std::make_unique<Neighbour>(std::move(neighbour));
-  find(own_rank_)->gates[rank].open();
+void Neighbours::add(Neighbour neighbour) {
+  Neighbour& added = *all_.emplace_back(std::make_unique<Neighbour>(std::move(neighbour)));
+  by_rank_[added.rank] = &added;
+  place_ = own()->place;
+  gate_from(added).open();
 }
 
 void Neighbours::shut_out(int rank) const {
-  if (const Neighbour* user = find(rank)) find(own_rank_)->gates[rank].shut(user->beacon.process());
+  if (const Neighbour* user = find(rank)) gate_from(*user).shut(user->beacon.process());
 }
 
 void Neighbours::shut_out_everywhere(int rank) const {
   const Neighbour* user = find(rank);
-  for (const auto& owner : by_rank_) {
-    if (owner && user != nullptr) owner->gates[rank].shut(user->beacon.process());
-  }
+  if (user == nullptr) return;
+  for (const auto& owner : all_)
+    owner->header.ports()[user->place].gate.shut(user->beacon.process());
 }
 
 }  // namespace orrery::mpi::osc

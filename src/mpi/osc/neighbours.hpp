@@ -1,39 +1,63 @@
-// The members of an allocated or shared window that are on this machine, and whose parts this one
-// reaches with loads and stores. It is one of them itself.
+// The members of a window that are on this machine, and whose headers this one reaches with loads
+// and stores. It is one of them itself. In an allocated or shared window it reaches their parts
+// too.
 //
-// Each has a nameless file, with a gate for every member, and then its part unless the window is a
-// shared one. It opens the gates of those whose beacons it has found, and shuts them for good when
-// it loses them. Whatever goes wrong in all this only leaves the accesses to records.
+// Each opens the gates of those whose beacons it has found, and shuts them for good when it loses
+// them. Whatever goes wrong in all this only leaves the work to records.
 #pragma once
 
 #include <memory>
 #include <vector>
 
+#include "mpi/osc/accumulate_lock.hpp"
 #include "mpi/osc/beacon.hpp"
-#include "mpi/osc/gate.hpp"
+#include "mpi/osc/near_lock.hpp"
+#include "mpi/osc/record.hpp"
 
 namespace orrery::mpi::osc {
 
 struct Neighbour {
+  int rank;
+  int place;
+  WindowNumber window;
   const Beacon& beacon;
-  Gate* gates;  ///< To its part, by rank.
-  char* base;
-  std::optional<Mapping> mapping;  ///< Unless it is this member.
+  Header& header;
+  char* base;                      ///< Null unless its part is mapped here.
+  std::optional<Mapping> mapping;  ///< Of that, unless something else keeps it.
 };
 
 class Neighbours {
  public:
-  /// What the gates take of a member's file, in whole pages.
-  static std::size_t length_of_gates(int members);
-
   Neighbours() = default;
-  Neighbours(int members, int own_rank) : by_rank_(members), own_rank_(own_rank) {}
+  explicit Neighbours(int members) : by_rank_(members) {}
 
   /// This member comes first.
-  void add(int rank, Neighbour neighbour);
+  void add(Neighbour neighbour);
   /// Null if that member is no neighbour.
   [[nodiscard]] const Neighbour* find(int rank) const {
-    return by_rank_.empty() ? nullptr : by_rank_[rank].get();
+    return by_rank_.empty() ? nullptr : by_rank_[rank];
+  }
+  /// Null if there are no neighbours.
+  [[nodiscard]] const Neighbour* own() const { return all_.empty() ? nullptr : all_[0].get(); }
+  [[nodiscard]] const auto& all() const { return all_; }
+  [[nodiscard]] bool has_all() const { return all_.size() == by_rank_.size(); }
+
+  // These are this member's ways to a neighbour.
+  [[nodiscard]] Gate& gate_to(const Neighbour& owner) const {
+    return owner.header.ports()[place_].gate;
+  }
+  [[nodiscard]] NearLock lock_of(const Neighbour& owner) const { return {owner.header, place_}; }
+  [[nodiscard]] AccumulateLock accumulate_lock_of(const Neighbour& owner) const {
+    return {owner.header, place_};
+  }
+  /// Whether that one is alive, has the window, and has not lost this one.
+  [[nodiscard]] bool is_open(const Neighbour& owner) const {
+    return gate_to(owner).is_open() && owner.beacon.is_lit() && owner.header.window == owner.window;
+  }
+
+  /// Whether this member or another has shut that one out of this one's part.
+  [[nodiscard]] bool is_shut_out(int rank) const {
+    return find(rank) != nullptr && !gate_from(*find(rank)).is_open();
   }
 
   /// After this, that member stores nothing more into this one's part.
@@ -42,8 +66,13 @@ class Neighbours {
   void shut_out_everywhere(int rank) const;
 
  private:
-  std::vector<std::unique_ptr<Neighbour>> by_rank_;
-  int own_rank_ = 0;
+  [[nodiscard]] Gate& gate_from(const Neighbour& user) const {
+    return own()->header.ports()[user.place].gate;
+  }
+
+  std::vector<std::unique_ptr<Neighbour>> all_;
+  std::vector<Neighbour*> by_rank_;
+  int place_ = 0;
 };
 
 }  // namespace orrery::mpi::osc

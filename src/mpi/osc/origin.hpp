@@ -119,7 +119,7 @@ class Origin {
     }
   };
 
-  static bool prefers_records(Ledger& ledger, const PlainAccess& access);
+  bool prefers_records(Ledger& ledger, const PlainAccess& access) const;
   [[nodiscard]] Transfer begin_transfer(const Ledger& ledger, const PlainAccess& access) const;
   void settle_transfers(int target, Ledger& ledger);
   void settle_oldest(Ledger& ledger, int error);

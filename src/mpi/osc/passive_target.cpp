@@ -12,6 +12,8 @@ int Window::lock(int rank, Mode mode, int assertions) {
   fenced_ = false;
   if ((assertions & MPI_MODE_NOCHECK) != 0) {
     locks_[rank] = {.asked = false, .verdict = Verdict::granted};
+  } else if (try_to_claim(held, rank, mode)) {
+    return MPI_SUCCESS;
   } else {
     ask_for_lock(rank, mode);
   }
@@ -24,7 +26,11 @@ int Window::unlock(int rank) {
   Lock held = service_.lock();
   await_transfers(held, rank);
   if (locks_all_ || !locks_.contains(rank)) return MPI_ERR_RMA_SYNC;
-  return end_epoch(held, {release(rank)});
+  const HeldLock lock = locks_.extract(rank).mapped();
+  if (!lock.claim) release(rank, lock);
+  const int error = end_epoch(held, std::array{origin_.mark(rank)});
+  if (lock.claim) release_claim(rank, *lock.claim);
+  return error;
 }
 
 int Window::lock_all(int assertions) {
@@ -51,7 +57,8 @@ Verdict Window::try_to_lock_all(Lock& held, std::uint16_t attempt, std::optional
     await_verdict(held, *busy, true);
   }
   for (int rank = 0; rank < roster_.size(); ++rank) {
-    if (rank != busy) ask_for_lock(rank, Mode::shared_with_all, attempt);
+    if (rank != busy && !try_to_claim(held, rank, Mode::shared_with_all))
+      ask_for_lock(rank, Mode::shared_with_all, attempt);
   }
   Verdict worst = Verdict::granted;
   for (int rank = 0; rank < roster_.size(); ++rank) {
@@ -67,6 +74,35 @@ int Window::unlock_all() {
   Lock held = service_.lock();
   if (!std::exchange(locks_all_, false)) return MPI_ERR_RMA_SYNC;
   return release_all(held);
+}
+
+/// MPI_Win_lock_all doesn't wait here. Where the owner's queue can have only neighbours, the others
+/// let that run empty, or a busy lock would never come back to its claims.
+bool Window::try_to_claim(Lock& held, int rank, Mode mode) {
+  if (!is_within_reach(rank)) return false;
+  locks_[rank] = {.claim = mode};
+  NearLock lock = neighbours_.lock_of(*neighbours_.find(rank));
+  bool has_it = lock.request(mode);
+  if (!has_it && mode != Mode::shared_with_all) {
+    service_.poll(held, [&] {
+      has_it = lock.has_turn(mode);
+      return has_it || (lock.is_barred(mode) && !neighbours_.has_all());
+    });
+  }
+  if (has_it && is_within_reach(rank)) {
+    locks_[rank].verdict = Verdict::granted;
+    return true;
+  }
+  // The record that follows has the owner look again.
+  lock.clear();
+  return false;
+}
+
+/// If either has lost the other, the changes may be half made, which the claim must show.
+void Window::release_claim(int rank, Mode mode) {
+  if (!is_within_reach(rank) || !neighbours_.lock_of(*neighbours_.find(rank)).release(mode)) return;
+  roster_.tell(rank, {.kind = Kind::nudge});
+  service_.exchange().dispatch();
 }
 
 void Window::ask_for_lock(int rank, Mode mode, std::uint16_t attempt) {
@@ -88,19 +124,23 @@ Verdict Window::await_verdict(Lock& held, int rank, bool needs_all) {
 
 /// This also withdraws a request that has no verdict yet. If one is on its way, it comes before the
 /// answer.
-Mark Window::release(int rank) {
+void Window::release(int rank, const HeldLock& lock) {
   opal_atomic_mb();
-  const HeldLock ended = locks_.extract(rank).mapped();
-  if (ended.asked && ended.verdict.value_or(Verdict::granted) == Verdict::granted) {
+  if (lock.asked && lock.verdict.value_or(Verdict::granted) == Verdict::granted)
     origin_.issue(rank, {.kind = Kind::unlock, .answered = true});
-  }
-  return origin_.mark(rank);
 }
 
+/// A claim lasts until the records under it have been answered.
 int Window::release_all(Lock& held) {
   for (int rank = 0; rank < roster_.size(); ++rank) await_transfers(held, rank);
-  while (!locks_.empty()) release(locks_.begin()->first);
+  const std::map<int, HeldLock> locks = std::exchange(locks_, {});
+  for (const auto& [rank, lock] : locks) {
+    if (!lock.claim) release(rank, lock);
+  }
   const int error = end_epoch(held, origin_.mark_all());
+  for (const auto& [rank, lock] : locks) {
+    if (lock.claim) release_claim(rank, *lock.claim);
+  }
   origin_.failed_stores.clear();
   return error;
 }

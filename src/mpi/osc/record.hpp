@@ -19,8 +19,9 @@ enum class Kind : std::uint8_t {
   lock,       ///< `detail` is a `Mode`.
   verdict,    ///< On a lock. `detail` is a `Verdict`.
   unlock,     ///< It is answered, and also withdraws a request for the lock.
+  nudge,      ///< The sender has released a claim on the lock, for which others may wait.
   post,       ///< The sender has opened an exposure epoch.
-  complete,   ///< Ends an access epoch, and is answered. `detail` is the error of a failed store.
+  complete,   ///< Ends an access epoch. `detail` is the error of a failed store.
   shortfall,  ///< Likewise, for a store that has failed before the barrier numbered `attempt`.
   warning,    ///< The sender may end its exposure without the receiver. See `Latecomers`.
   heed,       ///< The reply to that.

@@ -5,8 +5,11 @@
 
 namespace orrery::mpi::osc {
 
-Roster::Roster(Exchange& exchange, std::vector<Member> members, int own_rank)
-    : exchange_(exchange), members_(std::move(members)), own_rank_(own_rank) {}
+Roster::Roster(Exchange& exchange, std::vector<Member> members, int own_rank, Neighbours neighbours)
+    : exchange_(exchange),
+      members_(std::move(members)),
+      own_rank_(own_rank),
+      neighbours_(std::move(neighbours)) {}
 
 int Roster::rank_of(Peer peer) const {
   const auto found = std::ranges::find(members_, peer, &Member::peer);

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "mpi/osc/exchange.hpp"
-#include "mpi/osc/record.hpp"
+#include "mpi/osc/neighbours.hpp"
 
 namespace orrery::mpi::osc {
 
@@ -33,14 +33,18 @@ struct Blame {
 
 class Roster {
  public:
-  Roster(Exchange& exchange, std::vector<Member> members, int own_rank);
+  Roster(Exchange& exchange, std::vector<Member> members, int own_rank, Neighbours neighbours);
 
   [[nodiscard]] int size() const { return static_cast<int>(members_.size()); }
   [[nodiscard]] int own_rank() const { return own_rank_; }
   [[nodiscard]] const Member& operator[](int rank) const { return members_[rank]; }
   /// -1 if the peer is no member.
   [[nodiscard]] int rank_of(Peer peer) const;
+  [[nodiscard]] Outlet* outlet_to(int rank) const {
+    return exchange_.outlet_to(members_[rank].peer);
+  }
   [[nodiscard]] const Exchange& exchange() const { return exchange_; }
+  [[nodiscard]] const Neighbours& neighbours() const { return neighbours_; }
   void mark_lost(int rank) { members_[rank].lost = true; }
   /// Only the first counts.
   void blame(Blame blame) { blame_ = blame_.value_or(blame); }
@@ -59,6 +63,7 @@ class Roster {
   Exchange& exchange_;
   std::vector<Member> members_;
   int own_rank_;
+  Neighbours neighbours_;
   std::optional<Blame> blame_;
 };
 

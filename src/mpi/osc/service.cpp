@@ -29,6 +29,14 @@ constexpr std::size_t stack_bytes = 8 * mebibyte;
 
 constexpr std::size_t most_postponed = 32 * mebibyte;
 
+Record first_of(Body records) {
+  Record record;
+  ORRERY_INVARIANT(records.size() >= sizeof(record));
+  std::memcpy(&record, records.data(), sizeof(record));
+  ORRERY_INVARIANT(record.body_length() <= records.size() - sizeof(record));
+  return record;
+}
+
 /// Whether its answer would be a good deal longer than itself.
 bool asks_for_much(const Record& record, Body body) {
   if (record.kind != Kind::access || !record.fetches) return false;
@@ -89,8 +97,10 @@ void Service::serve() {
     Lock held = lock();
     const bool worked = advance();
     const Timeout patience = postponed_.empty() ? longest_wait : shortest_nap;
+    // Nothing tells of room in a ring.
+    const bool polls = !postponed_.empty() && is_busy();
     held.unlock();
-    if (!worked) exchange_.wait(patience);
+    if (!worked && !polls) exchange_.wait(patience);
   }
   if (beacon_) beacon_->put_out();
 }
@@ -117,9 +127,20 @@ bool Service::progress() {
   return worked || !finished.empty();
 }
 
+bool Service::is_busy() {
+  const std::uint64_t uses = exchange_.ring_uses();
+  if (uses != ring_uses_seen_.load(std::memory_order_relaxed)) {
+    ring_uses_seen_.store(uses, std::memory_order_relaxed);
+    busy_until_.store(Clock::now() + longest_poll, std::memory_order_relaxed);
+    return true;
+  }
+  return uses != 0 && Clock::now() < busy_until_.load(std::memory_order_relaxed);
+}
+
 /// What this rank has begun to send may be what the others wait for.
 void Service::wait(Timeout timeout) {
   called_.store(true, std::memory_order_relaxed);
+  if (is_busy()) return;
   Lock held = lock();
   if (advance() || !finished_.empty()) return;
   held.unlock();
@@ -207,8 +228,18 @@ void Service::take(Peer from, std::span<const char> parcel) {
   activity_.store(activity_ + 1, std::memory_order_relaxed);
   if (postponed_.empty() || !postponed_.contains(from)) parcel = carry_out(from, parcel, true);
   if (parcel.empty()) return;
-  postponed_[from].append(std::as_bytes(parcel));
-  postponed_bytes_ += parcel.size();
+  while (!parcel.empty()) {
+    const Record record = first_of(parcel);
+    const Body whole = parcel.first(sizeof(record) + record.body_length());
+    parcel = parcel.subspan(whole.size());
+    // These are about this process's own records, and so have no order with the sender's.
+    if (record.kind == Kind::answer || record.kind == Kind::verdict) {
+      carry_out(from, whole, false);
+    } else {
+      postponed_[from].append(std::as_bytes(whole));
+      postponed_bytes_ += whole.size();
+    }
+  }
   // Long puts behind a get would take more room than its answer.
   if (postponed_bytes_ > most_postponed) resume(from, false);
 }
@@ -227,17 +258,14 @@ bool Service::resume(Peer from, bool may_wait) {
 
 Body Service::carry_out(Peer from, Body parcel, bool may_wait) {
   while (!parcel.empty()) {
-    Record record;
-    ORRERY_INVARIANT(parcel.size() >= sizeof(record));
-    std::memcpy(&record, parcel.data(), sizeof(record));
-    ORRERY_INVARIANT(record.body_length() <= parcel.size() - sizeof(record));
+    const Record record = first_of(parcel);
     const Body body = parcel.subspan(sizeof(record), record.body_length());
     if (may_wait && exchange_.is_congested(from) && asks_for_much(record, body)) break;
     parcel = parcel.subspan(sizeof(record) + body.size());
     if (const auto found = windows_.find(record.window); found != windows_.end()) {
       found->second->take(from, record, body);
       if (found->second->target().has_waiters()) contended_.insert(record.window);
-    } else if (record.kind != Kind::departure) {
+    } else if (record.kind != Kind::departure && record.kind != Kind::nudge) {
       append(exchange_, from, {.kind = Kind::departure, .window = record.senders_window});
     }
   }

@@ -39,6 +39,7 @@ class Service final : public pml::Companion, private Exchange::Listener {
   bool progress();
   [[nodiscard]] std::uint64_t activity() const override { return activity_; }
   void wait(Timeout timeout) override;
+  [[nodiscard]] bool is_busy() override;
   void hand_over() override { called_.store(false, std::memory_order_relaxed); }
   void adopt(std::span<const pml::Loss> losses) override;
   std::vector<pml::Loss> take_losses() override;
@@ -55,7 +56,16 @@ class Service final : public pml::Companion, private Exchange::Listener {
       step(held, turn);
     exchange_.dispatch();
   }
-  /// The same, for what only another member's program can bring about. If that takes long,
+  /// As `await`, but it keeps its core, and gives up after as long as a neighbour may take that has
+  /// a core and is in MPI.
+  bool poll(Lock& held, const auto& done) {
+    for (const auto end = Clock::now() + longest_poll; !done(); step(held)) {
+      if (Clock::now() >= end) return false;
+      called_.store(true, std::memory_order_relaxed);
+    }
+    return true;
+  }
+  /// As `await`, for what only another member's program can bring about. If that takes long,
   /// `orrery status` shows it, with the peer that `awaited` names.
   void await_program(Lock& held, wire::WindowWait wait, const auto& awaited, const auto& done) {
     Request shown;
@@ -89,12 +99,14 @@ class Service final : public pml::Companion, private Exchange::Listener {
   [[nodiscard]] bool has_lost_any(std::span<const ProcessName> names) const;
 
  private:
+  static constexpr Timeout longest_poll = std::chrono::microseconds(200);
   static constexpr Timeout first_turn = std::chrono::microseconds(100);
   static constexpr Timeout longest_turn = std::chrono::milliseconds(1);
   static constexpr unsigned turns_between_showings = 128;
 
-  Service(Exchange exchange, Lookout* lookout)
-      : exchange_(std::move(exchange)), lookout_(lookout) {}
+  Service(Exchange exchange, Lookout* lookout) : exchange_(std::move(exchange)), lookout_(lookout) {
+    if (beacon_) exchange_.use_inbox(beacon_->inbox());
+  }
 
   static bool has_one_core();
   void serve();
@@ -111,6 +123,8 @@ class Service final : public pml::Companion, private Exchange::Listener {
   Lookout* lookout_;
   std::optional<Beacon> beacon_ = Beacon::make();
   std::map<ProcessName, std::optional<Beacon>> beacons_;
+  std::atomic<std::uint64_t> ring_uses_seen_ = 0;
+  std::atomic<Clock::time_point> busy_until_;
   int steps_skipped_ = 0;
   timespec stepped_at_{};
   std::map<WindowNumber, Window*> windows_;

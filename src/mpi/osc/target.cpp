@@ -84,7 +84,9 @@ void Target::access(const Record& record, Body body, const char* copy) {
   const Body payload = body.subspan(record.pieces_length());
   std::optional<OriginsModes> modes;
   if (record.effect == Effect::combine) modes.emplace(record.modes);
-  if (has_neighbours_ && suits_cells(record) && has_whole_elements(record, pieces))
+  const Neighbour* own = roster_.neighbours().own();
+  if (own != nullptr && own->base != nullptr && suits_cells(record) &&
+      has_whole_elements(record, pieces))
     return update(record, pieces, payload, result);
   if (record.fetches) gather(result, base_, pieces);
   change(record, pieces, length, payload);
@@ -92,6 +94,7 @@ void Target::access(const Record& record, Body body, const char* copy) {
 
 /// The operand may end before the pieces do.
 void Target::update(const Record& record, const Pieces& pieces, Body payload, char* result) {
+  const Neighbours& neighbours = roster_.neighbours();
   const bool swaps = record.effect == Effect::swap;
   for (Piece rest : pieces) {
     while (rest.length > 0) {
@@ -102,7 +105,7 @@ void Target::update(const Record& record, const Pieces& pieces, Body payload, ch
       if (is_whole(record, reinterpret_cast<std::uintptr_t>(values))) {
         const Update cells{values, run.length, operand.empty() ? nullptr : operand.data(),
                            swaps ? operand.data() + run.length : nullptr, result};
-        cells.make(record, nullptr);
+        cells.make(record, neighbours.accumulate_lock_of(*neighbours.own()), true);
       } else {
         if (result != nullptr) gather(result, base_, {run});
         change(record, {run}, run.length, operand);
@@ -155,14 +158,31 @@ void Target::unlock(int origin) {
   decide_on_waiters();
 }
 
+/// A spoiled lock is barred before the claim that has kept the neighbours out is cleared.
 void Target::lose(int origin) {
-  lock_.lose(origin);
+  const Neighbours& neighbours = roster_.neighbours();
+  std::optional<NearLock> near;
+  if (const Neighbour* lost = neighbours.find(origin))
+    near.emplace(neighbours.own()->header, lost->place);
+  lock_.lose(origin, near ? near->use() : Use::none);
   decide_on_waiters();
+  if (near) near->clear();
+}
+
+Use Target::use_by_neighbours() const {
+  const Neighbours& neighbours = roster_.neighbours();
+  Use most = Use::none;
+  for (const auto& each : neighbours.all()) {
+    if (!roster_[each->rank].lost)
+      most = std::max(most, NearLock(neighbours.own()->header, each->place).use());
+  }
+  return most;
 }
 
 void Target::decide_on_waiters() {
+  if (const Neighbour* own = roster_.neighbours().own()) NearLock::bar(own->header, lock_.use());
   if (!has_waiters()) return;
-  for (const auto [origin, verdict] : lock_.decide(Clock::now())) {
+  for (const auto [origin, verdict] : lock_.decide(Clock::now(), use_by_neighbours())) {
     roster_.tell(origin, {.kind = Kind::verdict, .detail = static_cast<std::int32_t>(verdict)});
   }
 }

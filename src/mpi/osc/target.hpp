@@ -11,10 +11,9 @@ namespace orrery::mpi::osc {
 
 class Target {
  public:
-  /// A dynamic window has no base, and its displacements are addresses. If it `has_neighbours`,
-  /// accumulates also come as loads and stores.
-  Target(Roster& roster, void* base, bool dynamic, bool has_neighbours)
-      : roster_(roster), base_(base), dynamic_(dynamic), has_neighbours_(has_neighbours) {}
+  /// A dynamic window has no base, and its displacements are addresses.
+  Target(Roster& roster, void* base, bool dynamic)
+      : roster_(roster), base_(base), dynamic_(dynamic) {}
 
   void attach(const void* start, std::size_t length);
   void detach(const void* start);
@@ -32,6 +31,8 @@ class Target {
   void decide_on_waiters();
 
  private:
+  /// What the neighbours hold of the lock without a record.
+  [[nodiscard]] Use use_by_neighbours() const;
   [[nodiscard]] bool is_attached(const Piece& piece) const;
   void change(const Record& record, const Pieces& pieces, std::size_t length, Body payload);
   /// Fetches and changes one piece at a time, in cells if it is aligned.
@@ -40,7 +41,6 @@ class Target {
   Roster& roster_;
   void* base_;
   bool dynamic_;
-  bool has_neighbours_;
   std::multimap<std::uintptr_t, std::uintptr_t> attached_;  ///< From starts to ends.
   std::map<int, Effect> untold_misses_;  ///< The accesses outside the window, by origin.
   WindowLock lock_;

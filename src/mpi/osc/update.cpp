@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <cstring>
+#include <shared_mutex>
 
 namespace orrery::mpi::osc {
 namespace {
 
 /// So many are worked out with one call of the operator.
 constexpr std::size_t batch_size = 64;
+/// So many cells are changed under one hold of the lock.
+constexpr std::size_t shortest_stretch = 8;
+constexpr std::size_t longest_stretch = 2048;
 
 /// The program may be storing into the bytes beside the elements.
 [[gnu::no_sanitize_thread]] void load(const Cell* from, std::size_t count, Cell* to) {
@@ -60,29 +64,68 @@ bool swap_in(const Update& update, const Record& form, const Gate* gate, Cell* c
   return true;
 }
 
+/// Returns how many of the cells it has changed.
+std::size_t swap_cells(const Update& update, const Record& form, const Gate* gate,
+                       std::span<Cell> cells) {
+  const Overlap overlap(update, cells.data(), cells.size());
+  std::array<Cell, batch_size> before;  // NOLINT(*-member-init): it is filled at once.
+  std::array<Cell, batch_size> after;   // NOLINT(*-member-init): so is this.
+  load(cells.data(), cells.size(), before.data());
+  std::copy_n(before.begin(), cells.size(), after.begin());
+  work_out(update, form, overlap, after.data());
+  std::size_t swapped = 0;
+  while (swapped < cells.size() &&
+         swap_in(update, form, gate, &cells[swapped], before[swapped], after[swapped]))
+    ++swapped;
+  if (update.result != nullptr && swapped > 0) {
+    std::memcpy(update.result + overlap.in_update, overlap.within(before.data()),
+                Overlap(update, cells.data(), swapped).length);
+  }
+  return swapped;
+}
+
+/// The same under the lock, for cells that lie wholly within the update.
+std::size_t store_cells(const Update& update, const Record& form, const AccumulateLock& lock,
+                        std::span<Cell> cells) {
+  std::array<Cell, 4 * batch_size> copies;  // NOLINT(*-member-init): it is filled at once.
+  for (std::size_t done = 0; done < cells.size(); done += copies.size()) {
+    const std::size_t count = std::min(cells.size() - done, copies.size());
+    const Overlap overlap(update, &cells[done], count);
+    std::memcpy(copies.data(), &cells[done], overlap.length);
+    if (update.result != nullptr)
+      std::memcpy(update.result + overlap.in_update, copies.data(), overlap.length);
+    work_out(update, form, overlap, copies.data());
+    const std::size_t stored = lock.store(&cells[done], std::span(copies).first(count));
+    if (stored < count) return done + stored;
+  }
+  return cells.size();
+}
+
 }  // namespace
 
-std::size_t Update::make(const Record& form, const Gate* gate) const {
+/// After stores that have ended early, a swap tells whether the gate was the reason.
+std::size_t Update::make(const Record& form, AccumulateLock lock, bool is_owner) const {
   const std::size_t skipped = reinterpret_cast<std::uintptr_t>(values) % sizeof(Cell);
-  auto* cells = reinterpret_cast<Cell*>(values - skipped);
-  for (std::size_t left = (skipped + length + sizeof(Cell) - 1) / sizeof(Cell); left > 0;) {
-    const std::size_t count = std::min(left, batch_size);
-    const Overlap overlap(*this, cells, count);
-    std::array<Cell, batch_size> before;  // NOLINT(*-member-init): it is filled at once.
-    std::array<Cell, batch_size> after;   // NOLINT(*-member-init): so is this.
-    load(cells, count, before.data());
-    std::copy_n(before.begin(), count, after.begin());
-    work_out(*this, form, overlap, after.data());
-    std::size_t swapped = 0;
-    while (swapped < count &&
-           swap_in(*this, form, gate, cells + swapped, before[swapped], after[swapped]))
-      ++swapped;
-    const std::size_t made = swapped == 0 ? 0 : Overlap(*this, cells, swapped).length;
-    if (result != nullptr)
-      std::memcpy(result + overlap.in_update, overlap.within(before.data()), made);
-    if (swapped < count) return overlap.in_update + made;
-    cells += count;
-    left -= count;
+  const std::span cells(reinterpret_cast<Cell*>(values - skipped),
+                        (skipped + length + sizeof(Cell) - 1) / sizeof(Cell));
+  const std::size_t end_of_whole = (skipped + length) / sizeof(Cell);
+  for (std::size_t done = 0; done < cells.size();) {
+    const bool is_long = operand != nullptr && done + shortest_stretch <= end_of_whole;
+    const bool begins_within_cell = done == 0 && skipped != 0;
+    if (is_long && !begins_within_cell && lock.try_lock()) {
+      const auto stretch = cells.subspan(done, std::min(end_of_whole - done, longest_stretch));
+      const std::size_t stored = store_cells(*this, form, lock, stretch);
+      lock.unlock();
+      done += stored;
+      if (stored == stretch.size()) continue;
+    }
+    const std::size_t count =
+        is_long && begins_within_cell ? 1 : std::min(cells.size() - done, batch_size);
+    const std::shared_lock shared(lock);
+    const std::size_t swapped =
+        swap_cells(*this, form, is_owner ? nullptr : &lock.gate(), cells.subspan(done, count));
+    done += swapped;
+    if (swapped < count) return done == 0 ? 0 : done * sizeof(Cell) - skipped;
   }
   return length;
 }

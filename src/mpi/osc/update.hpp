@@ -1,14 +1,14 @@
 // An accumulate on memory that several processes change at once.
 //
-// It takes no lock, which a rank could hold while it is stopped. Each cell is worked out from a
-// copy, and swapped in if it is still as it was. So an element that lies within a cell is atomic.
-// Any other element is only ever changed by its owner, from records.
+// Each cell of a short one is worked out from a copy, and swapped in if it is still as it was. So
+// an element that lies within a cell is atomic. A long one has the part to itself for a stretch at
+// a time instead. Any other element is only ever changed by its owner, from records.
 #pragma once
 
 #include <algorithm>
 #include <bit>
 
-#include "mpi/osc/gate.hpp"
+#include "mpi/osc/accumulate_lock.hpp"
 #include "mpi/osc/record.hpp"
 
 namespace orrery::mpi::osc {
@@ -36,9 +36,9 @@ struct Update {
   const char* expected;  ///< For a compare-and-swap.
   char* result;          ///< Null if nothing is fetched.
 
-  /// Returns the length that it has made, which is less than all if the gate has barred it. The
-  /// owner of the values has no gate.
-  std::size_t make(const Record& form, const Gate* gate) const;
+  /// Returns the length that it has made, which is less than all if the gate has barred it. That
+  /// never happens to the owner of the values.
+  std::size_t make(const Record& form, AccumulateLock lock, bool is_owner) const;
 };
 
 }  // namespace orrery::mpi::osc

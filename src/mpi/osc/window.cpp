@@ -17,17 +17,15 @@ bool has_ended_writes(Cause cause) {
 
 }  // namespace
 
-Window::Window(Service& service, Roster roster, Neighbours neighbours,
-               std::optional<Region>& region, void* base, int flavor)
+Window::Window(Service& service, Roster roster, std::optional<Region>& region, void* base,
+               int flavor)
     : service_(service),
       roster_(std::move(roster)),
-      neighbours_(std::move(neighbours)),
       region_(region),
       base_(base),
       flavor_(flavor),
       origin_(roster_, service.finished_requests()),
-      target_(roster_, base, flavor == MPI_WIN_FLAVOR_DYNAMIC,
-              neighbours_.find(roster_.own_rank()) != nullptr),
+      target_(roster_, base, flavor == MPI_WIN_FLAVOR_DYNAMIC),
       barrier_(roster_),
       has_read_(roster_.size()) {
   service_.add(roster_[roster_.own_rank()].window, *this);
@@ -65,13 +63,12 @@ bool Window::has_epoch_with(int rank) const {
 /// An access stays behind the records before it.
 bool Window::try_in_place(Lock& held, int rank, const auto& make) {
   const Neighbour* target = neighbours_.find(rank);
-  if (roster_[rank].lost || origin_.has_records(rank)) return false;
-  Gate& gate = target->gates[roster_.own_rank()];
-  if (!gate.is_open() || !target->beacon.is_lit()) return false;
+  if (!is_within_reach(rank) || target->base == nullptr || origin_.has_records(rank)) return false;
+  Gate& gate = neighbours_.gate_to(*target);
   Gate::Lane* lane = gate.enter();
   if (lane == nullptr) return false;
   held.unlock();
-  const bool is_made = make(target->base, gate);
+  const bool is_made = make(*target);
   Gate::leave(*lane);
   if (is_made && gate.is_open() && target->beacon.is_lit()) return true;
   held.lock();
@@ -82,7 +79,8 @@ bool Window::try_in_place(Lock& held, int rank, const auto& make) {
 }
 
 bool Window::try_to_copy(const Place& target, void* buffer, bool reads) {
-  if (neighbours_.find(target.rank) == nullptr ||
+  const Neighbour* neighbour = neighbours_.find(target.rank);
+  if (neighbour == nullptr || neighbour->base == nullptr ||
       !ompi_datatype_is_contiguous_memory_layout(target.type, target.count)) {
     return false;
   }
@@ -98,11 +96,21 @@ bool Window::try_to_copy(const Place& target, void* buffer, bool reads) {
     if (warners_.contains(target.rank)) return false;
     has_read_[target.rank] = true;
   }
-  return try_in_place(held, target.rank, [&](char* base, const Gate& gate) {
-    if (!reads) return gate.copy(base + at, static_cast<char*>(buffer), length);
-    std::memmove(buffer, base + at, length);
+  return try_in_place(held, target.rank, [&](const Neighbour& owner) {
+    char* place = owner.base + at;
+    if (!reads) return neighbours_.gate_to(owner).copy(place, static_cast<char*>(buffer), length);
+    std::memmove(buffer, place, length);
     return true;
   });
+}
+
+const Outlet* Window::await_room(Lock& held, int rank) {
+  if (!origin_.has_room(rank)) service_.await(held, [&] { return origin_.has_room(rank); });
+  Outlet* ring = roster_.outlet_to(rank);
+  if (ring == nullptr) return nullptr;
+  const auto has_room = [&] { return ring->has_room(Exchange::longest_parcel); };
+  ring->is_stalled = !has_room() && (ring->is_stalled || !service_.poll(held, has_room));
+  return ring;
 }
 
 /// Unless this fails, the request will be completed.
@@ -124,8 +132,8 @@ int Window::access(const Access& access) {
   const auto needs_records = [&] { return reads_exposure && warners_.contains(rank); };
   const Neighbour* neighbour = neighbours_.find(rank);
   if (neighbour != nullptr && !needs_records() && transfer->can_be_in_place(neighbour->base) &&
-      try_in_place(held, rank, [&](char* base, const Gate& gate) {
-        return transfer->make_in_place(base, gate);
+      try_in_place(held, rank, [&](const Neighbour& owner) {
+        return transfer->make_in_place(owner.base, neighbours_.accumulate_lock_of(owner));
       })) {
     if (access.request == nullptr) return MPI_SUCCESS;
     access.request->complete();
@@ -133,14 +141,15 @@ int Window::access(const Access& access) {
     service_.step_at_times(held);
     return MPI_SUCCESS;
   }
-  const auto await_room = [&] {
-    if (!origin_.has_room(rank)) service_.await(held, [&] { return origin_.has_room(rank); });
-  };
-  await_room();
-  if (!needs_records() && transfer->try_directly(origin_)) {
-    service_.watch_transfers(roster_[roster_.own_rank()].window);
-  } else {
-    while (transfer->issue_next(origin_)) await_room();
+  // If a ring stalls, the rest can be a transfer, unless one request would have to cover both.
+  for (bool may_transfer = true;; may_transfer = access.request == nullptr) {
+    const Outlet* ring = await_room(held, rank);
+    may_transfer &= !transfer->has_begun() || (ring != nullptr && ring->is_stalled);
+    if (may_transfer && !needs_records() && transfer->try_directly(origin_)) {
+      service_.watch_transfers(roster_[roster_.own_rank()].window);
+      break;
+    }
+    if (!transfer->issue_next(origin_, ring != nullptr && !ring->is_stalled)) break;
   }
   if (access.request == nullptr) return outcome(roster_[rank].lost ? error_of_loss : MPI_SUCCESS);
   service_.exchange().dispatch();
@@ -191,7 +200,7 @@ int Window::reach(Lock& held, std::span<const Mark> marks) {
   return outcome(first_error);
 }
 
-int Window::end_epoch(Lock& held, const std::vector<Mark>& marks) {
+int Window::end_epoch(Lock& held, std::span<const Mark> marks) {
   const int error = reach(held, marks);
   for (const Mark mark : marks) origin_.end_epoch(mark.target);
   return error;
@@ -213,10 +222,16 @@ void Window::close(bool tell_members) {
   service_.exchange().dispatch();
 }
 
+void Window::remove_header(std::size_t offset) {
+  const Lock held = service_.lock();
+  if (offset != 0) service_.beacon()->remove_header(offset);
+}
+
+/// A rank that has been shut out is about to be lost here, and its ring has passed the agent by.
 void Window::take(Peer from, const Record& record, Body body) {
   const int sender = record.kind == Kind::departure ? roster_.rank_of(from) : record.sender;
   ORRERY_INVARIANT(sender < roster_.size());
-  if (sender < 0 || roster_[sender].lost) return;
+  if (sender < 0 || roster_[sender].lost || neighbours_.is_shut_out(sender)) return;
   switch (record.kind) {
     case Kind::access: return target_.access(record, body, latecomers_.source_for(record));
     case Kind::answer: return origin_.take_answer(record, body);
@@ -225,6 +240,7 @@ void Window::take(Peer from, const Record& record, Body body) {
       if (locks_.contains(sender)) locks_[sender].verdict = static_cast<Verdict>(record.detail);
       return;
     case Kind::unlock: return target_.unlock(sender);
+    case Kind::nudge: return target_.decide_on_waiters();
     case Kind::post: posts_.insert(sender); return;
     case Kind::complete: return take_complete(record);
     case Kind::warning: return take_warning(sender);
@@ -254,11 +270,13 @@ void Window::take(Peer from, const Record& record, Body body) {
   }
 }
 
-/// A stop is the agent's verdict, and so holds for every rank of the machine.
+/// A stop is the agent's verdict, and so holds for every rank of the machine. But once this member
+/// has finished, the others' headers may belong to new windows.
 void Window::shut_out(Peer peer, Cause cause) {
   const int rank = roster_.rank_of(peer);
   if (rank < 0) return;
-  cause == Cause::peer_stopped ? neighbours_.shut_out_everywhere(rank) : neighbours_.shut_out(rank);
+  cause == Cause::peer_stopped && !is_finishing_ ? neighbours_.shut_out_everywhere(rank)
+                                                 : neighbours_.shut_out(rank);
   if (!roster_[rank].lost && !has_ended_writes(cause)) change_key();
 }
 

@@ -10,7 +10,6 @@
 #include "mpi/osc/access.hpp"
 #include "mpi/osc/barrier.hpp"
 #include "mpi/osc/latecomers.hpp"
-#include "mpi/osc/neighbours.hpp"
 #include "mpi/osc/service.hpp"
 #include "mpi/osc/target.hpp"
 
@@ -20,8 +19,7 @@ class Window {
  public:
   /// Needs the service's lock. From then on the window is served, until `close`. So long it may
   /// replace the region.
-  Window(Service& service, Roster roster, Neighbours neighbours, std::optional<Region>& region,
-         void* base, int flavor);
+  Window(Service& service, Roster roster, std::optional<Region>& region, void* base, int flavor);
   Window(const Window&) = delete;
   Window& operator=(const Window&) = delete;
 
@@ -56,6 +54,8 @@ class Window {
   /// After this, nothing touches the window's memory or a buffer of one of its calls, and every
   /// call fails. `tell_members` is for when they may not know that it is over.
   void close(bool tell_members);
+  /// For a window that all members have finished with.
+  void remove_header(std::size_t offset);
 
   // These are for the service, which holds its lock.
   void take(Peer from, const Record& record, Body body);
@@ -74,21 +74,29 @@ class Window {
   struct HeldLock {
     bool asked = true;  ///< False under MPI_MODE_NOCHECK, when the target hears nothing of it.
     std::optional<Verdict> verdict;
+    std::optional<Mode> claim;  ///< If it is a `NearLock`.
   };
 
   [[nodiscard]] bool is_checked() const;
   /// That of a fence doesn't count.
   [[nodiscard]] bool has_epoch_with(int rank) const;
   [[nodiscard]] bool is_passive() const { return locks_all_ || !locks_.empty(); }
+  /// Whether it is a neighbour, and neither has lost the other.
+  [[nodiscard]] bool is_within_reach(int rank) const {
+    const Neighbour* owner = neighbours_.find(rank);
+    return owner != nullptr && !roster_[rank].lost && neighbours_.is_open(*owner);
+  }
   /// Returns whether the access has been made with loads and stores, and has then let go of the
   /// lock. Otherwise records may follow: nothing has been changed, unless the target is lost or
   /// dead, or `make` has returned false.
   bool try_in_place(Lock& held, int rank, const auto& make);
+  /// For the next record of an access. Returns the ring to its target, if there is one.
+  const Outlet* await_room(Lock& held, int rank);
   void await_transfers(Lock& held, int rank);
   /// Waits for the answers, and returns the first error.
   int reach(Lock& held, std::span<const Mark> marks);
   /// The same, for a call that ends the epoch with those targets.
-  int end_epoch(Lock& held, const std::vector<Mark>& marks);
+  int end_epoch(Lock& held, std::span<const Mark> marks);
   void lose(int rank, const char* reason);
   /// The same, but for the barrier.
   void do_without(int rank, const char* reason);
@@ -102,16 +110,19 @@ class Window {
   bool is_exposure_over();
   int end_exposure();
 
+  /// Returns whether it has taken the lock without a record.
+  bool try_to_claim(Lock& held, int rank, Mode mode);
+  void release_claim(int rank, Mode mode);
   void ask_for_lock(int rank, Mode mode, std::uint16_t attempt = 0);
   Verdict try_to_lock_all(Lock& held, std::uint16_t attempt, std::optional<int>& busy);
   /// If the caller `needs_all` members, the loss of any fails this.
   Verdict await_verdict(Lock& held, int rank, bool needs_all);
-  Mark release(int rank);
+  void release(int rank, const HeldLock& lock);
   int release_all(Lock& held);
 
   Service& service_;
   Roster roster_;
-  Neighbours neighbours_;
+  const Neighbours& neighbours_ = roster_.neighbours();
   std::optional<Region>& region_;
   void* base_;
   int flavor_;
@@ -120,6 +131,7 @@ class Window {
   Barrier barrier_;
 
   bool fenced_ = false;
+  bool is_finishing_ = false;
   std::uint16_t barriers_entered_ = 0;
   std::map<std::uint16_t, int> shortfalls_;  ///< The errors of others' stores here, by barrier.
   std::optional<std::vector<int>> targets_;  ///< Of MPI_Win_start, sorted.

@@ -22,24 +22,32 @@ void WindowLock::release(int rank, Instant now) {
   shortfall_ = std::clamp(now - holder.mapped(), shortfall_, shortfall_ + (now - last_overtaking_));
 }
 
-void WindowLock::lose(int rank) {
+void WindowLock::lose(int rank, Use outside) {
   std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.rank == rank; });
-  if (holders_.erase(rank) != 0 && exclusive_) spoiled_ = true;
+  if ((holders_.erase(rank) != 0 && exclusive_) || outside == Use::exclusive) spoiled_ = true;
 }
 
-bool WindowLock::admits(Mode mode) const {
-  return mode == Mode::exclusive ? holders_.empty() : !is_held_exclusively();
+Use WindowLock::use_by_holders() const {
+  return holders_.empty() ? Use::none : exclusive_ ? Use::exclusive : Use::shared;
 }
 
-std::vector<WindowLock::Decision> WindowLock::decide(Instant now) {
+Use WindowLock::use() const {
+  if (spoiled_ || std::ranges::count(waiters_, Mode::exclusive, &Waiter::mode) > 0)
+    return Use::exclusive;
+  return std::max(use_by_holders(), waiters_.empty() ? Use::none : Use::shared);
+}
+
+std::vector<WindowLock::Decision> WindowLock::decide(Instant now, Use outside) {
   std::vector<Decision> decisions;
   bool overtaken = false;
   for (const Waiter& waiter : std::exchange(waiters_, {})) {
     const bool first = waiters_.empty();
     const bool impatient = overtaken || now - waiter.since >= patience_ + shortfall_;
+    const Use held = std::max(use_by_holders(), outside);
+    const bool is_admitted = held <= (waiter.mode == Mode::exclusive ? Use::none : Use::shared);
     if (spoiled_) {
       decisions.push_back({waiter.rank, Verdict::failed});
-    } else if (admits(waiter.mode) && (first || impatient)) {
+    } else if (is_admitted && (first || impatient)) {
       holders_.emplace(waiter.rank, now);
       exclusive_ = waiter.mode == Mode::exclusive;
       if (exclusive_) {
@@ -48,7 +56,7 @@ std::vector<WindowLock::Decision> WindowLock::decide(Instant now) {
       }
       overtaken |= !first;
       decisions.push_back({waiter.rank, Verdict::granted});
-    } else if (is_held_exclusively() && now >= waiter.gives_up_at) {
+    } else if (held == Use::exclusive && now >= waiter.gives_up_at) {
       decisions.push_back({waiter.rank, Verdict::busy});
     } else {
       waiters_.push_back(waiter);

@@ -26,6 +26,9 @@ enum class Verdict : std::uint8_t {
   failed,  ///< The lock's owner was lost, or its exclusive holder, whose changes may be half made.
 };
 
+/// The most that some holders or waiters want of a lock.
+enum class Use : std::uint8_t { none, shared, exclusive };
+
 class WindowLock {
  public:
   using Instant = std::chrono::steady_clock::time_point;
@@ -43,11 +46,14 @@ class WindowLock {
   void request(int rank, Mode mode, Instant now, int attempt = 0);
   /// Also withdraws a request that is still waiting.
   void release(int rank, Instant now);
-  void lose(int rank);
+  /// `outside` is what it has held without a request here.
+  void lose(int rank, Use outside = Use::none);
 
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
-  /// Ends the requests that can be ended now.
-  std::vector<Decision> decide(Instant now);
+  /// Of holders and waiters together. It is exclusive for good once the lock is spoiled.
+  [[nodiscard]] Use use() const;
+  /// Ends the requests that can be ended now, while others hold the lock from `outside`.
+  std::vector<Decision> decide(Instant now, Use outside = Use::none);
 
  private:
   struct Waiter {
@@ -57,8 +63,7 @@ class WindowLock {
     Instant gives_up_at;
   };
 
-  [[nodiscard]] bool is_held_exclusively() const { return exclusive_ && !holders_.empty(); }
-  [[nodiscard]] bool admits(Mode mode) const;
+  [[nodiscard]] Use use_by_holders() const;
 
   std::vector<Waiter> waiters_;
   std::map<int, Instant> holders_;  ///< With when each was let in.

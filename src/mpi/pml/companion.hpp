@@ -14,7 +14,9 @@ class Companion {
  public:
   /// Changes whenever it has taken in a message.
   [[nodiscard]] virtual std::uint64_t activity() const = 0;
-  /// Waits at its endpoint, until there is work for Open MPI's progress loop.
+  /// Whether more may come at any moment that only Open MPI's progress loop sees at once.
+  [[nodiscard]] virtual bool is_busy() = 0;
+  /// Waits at its endpoint until there is work for that loop, unless it is busy.
   virtual void wait(Timeout timeout) = 0;
   /// That loop won't run for a while, so its thread has to do the work.
   virtual void hand_over() = 0;

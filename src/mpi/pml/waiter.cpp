@@ -38,7 +38,8 @@ void Waiter::wait_for(MPI_Request request) {
 void Waiter::take_turn(Source source, Transfer* only) {
   Companion* windows = Messenger::instance->companion;
   const std::uint64_t activity = windows != nullptr ? windows->activity() : 0;
-  if (windows != nullptr && (source == Source::windows || windows_are_busy_)) {
+  if (windows != nullptr &&
+      (source == Source::windows || windows_are_busy_ || windows->is_busy())) {
     windows->wait(short_turn);
     waited_ = {};
   } else if (source == Source::messages) {

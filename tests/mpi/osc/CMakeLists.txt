@@ -18,9 +18,9 @@ window_program(window_verdicts window_verdicts.cpp)
 target_compile_definitions(window_joins PRIVATE JOINS)
 target_link_libraries(window_joins PRIVATE orrery)
 
-target_sources(mpi_test PRIVATE ${PROJECT_SOURCE_DIR}/src/mpi/osc/window_lock.cpp
-                                ${PROJECT_SOURCE_DIR}/src/mpi/osc/gate.cpp
-                                ${PROJECT_SOURCE_DIR}/src/mpi/osc/gate_lanes.cpp)
+foreach(part IN ITEMS accumulate_lock gate gate_lanes near_lock window_lock)
+  target_sources(mpi_test PRIVATE ${PROJECT_SOURCE_DIR}/src/mpi/osc/${part}.cpp)
+endforeach()
 
 if(ORRERY_SANITIZERS)
   return()

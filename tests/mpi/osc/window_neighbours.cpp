@@ -1,5 +1,4 @@
-// window_neighbours CASE: allocated windows, which the ranks of a machine reach with loads and
-// stores.
+// window_neighbours CASE: what the ranks of a machine do in each other's memory.
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -68,6 +67,38 @@ void contend() {
   MPI_Finalize();
 }
 
+/// The target is stopped while the accesses begin, so their records fill its ring. The rest of each
+/// goes another way, and the accumulates must still keep their order.
+void fill_ring() {
+  constexpr int count = 100'000;
+  std::vector<long> part(3 * count, 1);
+  MPI_Win window;
+  MPI_Win_create(part.data(), 3L * count * sizeof(long), sizeof(long), MPI_INFO_NULL,
+                 MPI_COMM_WORLD, &window);
+  int process = ::getpid();
+  MPI_Bcast(&process, 1, MPI_INT, 1, MPI_COMM_WORLD);
+  MPI_Win_fence(0, window);
+  std::vector<long> values(count);
+  std::iota(values.begin(), values.end(), 0);
+  std::vector<long> fetched(count);
+  if (rank == 0) {
+    ::kill(process, SIGSTOP);
+    MPI_Put(values.data(), count, MPI_LONG, 1, 0, count, MPI_LONG, window);
+    MPI_Accumulate(values.data(), count, MPI_LONG, 1, count, count, MPI_LONG, MPI_REPLACE, window);
+    ::kill(process, SIGCONT);
+    MPI_Get_accumulate(values.data(), count, MPI_LONG, fetched.data(), count, MPI_LONG, 1, count,
+                       count, MPI_LONG, MPI_SUM, window);
+  }
+  require(MPI_Win_fence(0, window) == MPI_SUCCESS);
+  for (long index = 0; index < count; ++index) {
+    require(rank == 0 ? fetched[index] == index
+                      : part[index] == index && part[count + index] == 2 * index &&
+                            part[2L * count + index] == 1);
+  }
+  MPI_Win_free(&window);
+  MPI_Finalize();
+}
+
 /// Where this process has mapped the parts of a window.
 std::vector<std::span<char>> parts;
 
@@ -126,7 +157,8 @@ void store_late() {
 int main(int, char** arguments) {
   using namespace orrery::test;
   begin();
-  arguments[1] == std::string("contend") ? contend() : store_late();
+  const std::string name = arguments[1];
+  (name == "contend" ? contend : name == "fill_ring" ? fill_ring : store_late)();
   say("done");
   std::_Exit(0);
 }

@@ -100,6 +100,14 @@ TEST_P(MpiWindows, AccumulatesFromNearAndFarAreAtomicTogether) {
   expect_done("--machines 2 --ranks-per-machine 3", 6, {WINDOW_NEIGHBOURS, "contend"});
 }
 
+TEST_P(MpiWindows, NeighboursExcludeEachOtherToo) {
+  expect_done("--ranks-per-machine 4", 4, {WINDOW_CORNERS, "audits", "overtaking", "threads"});
+}
+
+TEST_P(MpiWindows, LongAccessesOutlastANeighboursFullRing) {
+  expect_done("--ranks-per-machine 2", 2, {WINDOW_NEIGHBOURS, "fill_ring"});
+}
+
 TEST_P(MpiWindows, ARankThatIsLostWithinAnAccessStoresNothingWhenItWakes) {
   if (!mpi::osc::Gate::is_possible()) GTEST_SKIP() << "All accesses are records here.";
   Command job(run("--ranks-per-machine 8 --on-failure continue", {WINDOW_NEIGHBOURS, "store_late"}),
