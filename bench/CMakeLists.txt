@@ -9,16 +9,18 @@ target_include_directories(orrery_scenarios PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(orrery_scenarios PUBLIC orrery_base PRIVATE CLI11::CLI11
                                                                   nlohmann_json::nlohmann_json)
 
-add_executable(orrery-bench orrery_main.cpp backend/orrery_backend.cpp recovery/recovery.cpp)
+add_executable(orrery-bench orrery_main.cpp backend/c_backend.cpp backend/orrery_backend.cpp
+                            recovery/recovery.cpp)
 target_link_libraries(orrery-bench PRIVATE orrery_scenarios orrery)
 
+file(GLOB mpi_features CONFIGURE_DEPENDS features/mpi/*.cpp)
 # mpi_program(SUFFIX PACKAGE NAME): orrery-bench-SUFFIX, if that MPI is installed.
 function(mpi_program suffix package name)
   pkg_check_modules(${suffix} IMPORTED_TARGET ${package})
   if(NOT ${suffix}_FOUND OR ORRERY_SANITIZERS)
     return()
   endif()
-  add_executable(orrery-bench-${suffix} mpi_main.cpp backend/mpi_backend.cpp)
+  add_executable(orrery-bench-${suffix} mpi_main.cpp backend/mpi_backend.cpp ${mpi_features})
   target_compile_definitions(orrery-bench-${suffix} PRIVATE ORRERY_MPI_NAME="${name}"
                                                             OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(orrery-bench-${suffix} PRIVATE orrery_scenarios PkgConfig::${suffix})

@@ -1,6 +1,7 @@
 #include "bench/command_line.hpp"
 
 #include <CLI/CLI.hpp>
+#include <regex>
 
 #include "bench/scenarios.hpp"
 
@@ -8,6 +9,14 @@ namespace orrery::bench {
 namespace {
 
 constexpr int bad_usage = 2;
+
+/// Returns why it is none, as the parser wants.
+std::string is_regular_expression(const std::string& text) try {
+  std::ignore = std::regex(text);
+  return {};
+} catch (const std::regex_error& error) {
+  return error.what();
+}
 
 void add_size_options(CLI::App& app, Options& options) {
   const auto count = CLI::Range(1, 1'000'000).description("");
@@ -56,6 +65,14 @@ void add_message_options(CLI::App& app, const Scenario& scenario, Options& optio
   const std::size_t longest = scenario.function == rate ? 64 * kibibyte : 16 * mebibyte;
   app.add_option("--bytes", options.bytes, "The length of each message")
       ->check(CLI::Range(std::size_t{1}, longest).description(""));
+}
+
+void add_feature_options(CLI::App& app, Options& options) {
+  app.add_option("--case", options.only, "Run those whose NAME/BYTES matches this")
+      ->check(is_regular_expression);
+  app.add_option("--threads", options.variations.threads,
+                 "Run the cases for so many in each rank instead")
+      ->check(CLI::Range(1, 64).description(""));
 }
 
 void add_step_options(CLI::App& app, Options& options) {
@@ -152,6 +169,7 @@ tl::expected<Command, int> parse_command_line(int count, const char* const* argu
       parser.add_option("--case", command.options.only, "Run this case alone");
     if (scenario.function == collectives)
       parser.add_option("--case", command.options.only, "Run these, as in barrier,gather_16kb");
+    if (scenario.function == features) add_feature_options(parser, command.options);
     if (scenario.function == sweep) {
       parser.add_flag("--fresh-buffers", command.options.variations.fresh_buffers,
                       "Put every message at an address that was never registered");

@@ -7,6 +7,7 @@
 
 #include "bench/backend/mpi_backend.hpp"
 #include "bench/command_line.hpp"
+#include "bench/features/mpi/mpi_features.hpp"
 
 namespace orrery::bench {
 namespace {
@@ -50,6 +51,7 @@ Outcome<int> take_part(const Command& command) {
 
 int main(int count, char** arguments) {
   using namespace orrery::bench;
+  survey_further_features = survey_mpi;
   const auto command = parse_command_line(count, arguments);
   if (!command) return command.error();
   const auto status = take_part(*command);

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "base/descriptor.hpp"
+#include "bench/backend/c_backend.hpp"
 #include "bench/backend/orrery_backend.hpp"
 #include "bench/command_line.hpp"
 #include "bench/recovery/recovery.hpp"
@@ -78,7 +79,8 @@ Outcome<int> prepare_and_launch(const Command& command, Arguments arguments) {
 
 Outcome<int> take_part(const Command& command) {
   if (command.scenario->function == recovery) return take_part_in_recovery(command.options);
-  return join_orrery().map([&](const std::unique_ptr<Backend>& backend) {
+  const auto join = std::getenv("BENCH_THROUGH_C") != nullptr ? join_orrery_in_c : join_orrery;
+  return join().map([&](const std::unique_ptr<Backend>& backend) {
     return run_scenario(*command.scenario, *backend, command.options);
   });
 }

@@ -34,6 +34,7 @@ std::span<const Scenario> scenarios() {
       {"rate", "Windows of 64 small messages, between many pairs at once", rate, {1, 8}, 20, 2},
       {"stencil", "Compute, six halos and two allreduces", stencil, reference, 1000, 1},
       {"collectives", "Short and long ones, and one beside compute", collectives, reference, 9, 1},
+      {"features", "Every feature, at lengths that --seed chooses", features, {2, 4}, 7, 2},
       {"read", "256 B reads from a computing rank", read_while_computing, pair, 5, 2},
       {"busy-read", "The same while blocks flow both ways", read_while_blocks_flow, pair, 5, 2},
       {"block", "One 256 MB block: its rate, and its CPU time", block, pair, 10, 2},

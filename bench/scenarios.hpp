@@ -23,6 +23,7 @@ void read_while_computing(Run& run);
 void read_while_blocks_flow(Run& run);
 void block(Run& run);
 void strided(Run& run);
+void features(Run& run);
 void sweep(Run& run);
 void matching(Run& run);
 void idle(Run& run);

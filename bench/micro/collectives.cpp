@@ -1,5 +1,6 @@
 // Collectives of several lengths back to back, and a long allreduce beside compute.
-#include <array>
+#include "bench/micro/collectives.hpp"
+
 #include <sstream>
 
 #include "bench/harness/compute.hpp"
@@ -12,10 +13,6 @@ namespace {
 
 using enum Collective;
 
-/// In the order of `Collective`.
-constexpr std::array kind_names{"barrier",   "allreduce", "reduce",   "reduce_scatter",
-                                "scan",      "broadcast", "gather",   "scatter",
-                                "allgather", "alltoall",  "alltoallv"};
 constexpr const char* usual_cases =
     "barrier,allreduce_8b,allreduce_32kb,allreduce_1mb,allreduce_64mb,broadcast_8b,broadcast_1mb,"
     "broadcast_64mb,alltoall_8b,alltoall_1kb,alltoall_64kb,overlap";
@@ -30,16 +27,16 @@ constexpr Case overlap{allreduce, 64 * mebibyte};
 std::optional<Case> case_named(const std::string& name) {
   if (name == "barrier") return Case{barrier};
   const std::size_t gap = name.rfind('_');
-  const auto* kind = std::ranges::find(kind_names, std::string_view{name}.substr(0, gap));
+  const auto* kind = std::ranges::find(collective_names, std::string_view{name}.substr(0, gap));
   std::istringstream size(name.substr(gap + 1));
   std::uint16_t count = 0;
   std::string unit;
   size >> count >> unit;
   const std::size_t length = count * (unit == "mb" ? mebibyte : unit == "kb" ? kibibyte : 1);
   const bool has_unit = unit == "b" || length != count;
-  if (kind == kind_names.end() || !has_unit || length == 0 || length % sizeof(double) != 0)
+  if (kind == collective_names.end() || !has_unit || length == 0 || length % sizeof(double) != 0)
     return std::nullopt;
-  return Case{static_cast<Collective>(kind - kind_names.begin()), length};
+  return Case{static_cast<Collective>(kind - collective_names.begin()), length};
 }
 
 bool is_among(Collective kind, std::initializer_list<Collective> kinds) {
@@ -54,8 +51,9 @@ std::span<double> as_values(ByteSpan bytes) {
 /// before the batch and checked after it.
 class Batch {
  public:
-  Batch(Run& run, const Case& chosen)
+  Batch(Run& run, const Case& chosen, CollectiveCall call = {})
       : run_(run),
+        call_(call ? std::move(call) : std::bind_front(&Backend::call, &run.backend)),
         kind_(chosen.kind),
         ranks_(run.layout.ranks()),
         is_sum_(is_among(kind_, {allreduce, reduce, reduce_scatter, scan})),
@@ -71,7 +69,7 @@ class Batch {
     prepare(step);
     const Instant start = Clock::now();
     for (std::size_t call = 0; call < calls_; ++call)
-      run_.backend.call(kind_, root(call), input(call), output(call));
+      call_(kind_, root(call), input(call), output(call));
     return finish(Clock::now() - start) / static_cast<double>(calls_);
   }
 
@@ -139,6 +137,7 @@ class Batch {
   }
 
   Run& run_;
+  const CollectiveCall call_;
   const Collective kind_;
   const int ranks_;
   const bool is_sum_;
@@ -151,16 +150,6 @@ class Batch {
   const ByteSpan bytes_;
   int step_ = 0;
 };
-
-/// As in the next function, the first step only warms up.
-void measure(Run& run, const std::string& name, const Case& chosen) {
-  Batch batch(run, chosen);
-  batch.time(0);
-  Samples times;
-  for (int step = 1; step <= run.options.steps && run.healthy(); ++step)
-    times.add(batch.time(step));
-  run.report.add(fmt::format("{}_us", name), times.median(), fmt::format("{}, us", name));
-}
 
 void measure_overlap(Run& run) {
   Batch batch(run, overlap);
@@ -189,13 +178,24 @@ void measure_overlap(Run& run) {
 
 }  // namespace
 
+/// The first step only warms up.
+double time_collective(Run& run, Collective kind, std::size_t length, CollectiveCall call) {
+  Batch batch(run, {kind, length}, std::move(call));
+  batch.time(0);
+  Samples times;
+  for (int step = 1; step <= run.options.steps && run.healthy(); ++step)
+    times.add(batch.time(step));
+  return times.median();
+}
+
 void collectives(Run& run) {
   std::istringstream names(run.options.only.empty() ? usual_cases : run.options.only);
   for (std::string name; std::getline(names, name, ',');) {
     if (name == "overlap") {
       measure_overlap(run);
     } else if (const std::optional<Case> chosen = case_named(name)) {
-      measure(run, name, *chosen);
+      run.report.add(fmt::format("{}_us", name), time_collective(run, chosen->kind, chosen->length),
+                     fmt::format("{}, us", name));
     } else {
       run.backend.count_error(fmt::format("there is no case {}", name));
     }

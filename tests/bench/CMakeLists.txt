@@ -22,6 +22,9 @@ foreach(scenario latency burst read busy-read block strided matching tcp)
 endforeach()
 bench_test(stencil ${bench} stencil --machines 2 --ranks-per-machine 4 --bind none ${small})
 bench_test(collectives ${bench} collectives --machines 2 --ranks-per-machine 2 --bind none ${small})
+bench_test(features ${bench} features --machines 2 --ranks-per-machine 1 --bind none ${small})
+bench_test(FeaturesInC env BENCH_THROUGH_C=1 ${bench} features --machines 1 --ranks-per-machine 2
+           --bind none ${small})
 bench_test(rate ${bench} rate --ranks-per-machine 3 --threads 2 --one-context --bind none ${small})
 # Deep enough for the agent and the ranks to look ahead.
 bench_test(DeepMatching ${bench} matching --steps 2 --scale 0.1)
@@ -54,6 +57,8 @@ if(TARGET orrery-bench-openmpi)
   set(over_orrery $<TARGET_FILE:orrery_command> run --machines 2 --mpi-transport orrery)
   bench_test(LarkspurOnMpiOverOrrery ${over_orrery} --ranks-per-machine 2 --
              $<TARGET_FILE:orrery-bench-openmpi> larkspur ${small})
+  bench_test(FeaturesOnMpiOverOrrery ${over_orrery} --ranks-per-machine 2 --
+             $<TARGET_FILE:orrery-bench-openmpi> features ${small})
   bench_test(ThreadsOnMpiOverOrrery ${over_orrery} --bind none --
              $<TARGET_FILE:orrery-bench-openmpi> larkspur --threads 2 --backlog 500 ${small})
 endif()
