@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <string>
@@ -10,20 +9,6 @@
 #include "base/bytes.hpp"
 
 namespace orrery::bench {
-namespace {
-
-Duration read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
-}  // namespace
-
-Duration process_cpu_time(pid_t process) {
-  clockid_t clock{};
-  return clock_getcpuclockid(process, &clock) == 0 ? read_clock(clock) : Duration{};
-}
 
 std::uint64_t process_memory(pid_t process, std::string_view field) {
   std::ifstream status("/proc/" + std::to_string(process) + "/status");

@@ -7,12 +7,11 @@
 #include <optional>
 #include <string_view>
 
+#include "base/cpu_counts.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::bench {
 
-/// Of all the threads of a process. Zero if it is gone.
-Duration process_cpu_time(pid_t process);
 /// A line of /proc/PID/status, such as "VmHWM" or "VmRSS", in bytes. Zero if there is none.
 std::uint64_t process_memory(pid_t process, std::string_view field);
 /// Another child of this process's parent, by the name of its program.

@@ -2,9 +2,6 @@
 
 #include <fcntl.h>
 
-#include <fstream>
-#include <sstream>
-
 #include "bench/harness/usage.hpp"
 #include "bench/phases/phase_report.hpp"
 
@@ -21,20 +18,13 @@ std::vector<bool> usable_cores() {
 
 /// The kernel counts in ticks of 10 ms, which even out over ranks and steps.
 CoreTimes mean_times_of(const std::vector<bool>& cores) {
-  const double weight = 1e3 / ::sysconf(_SC_CLK_TCK) / std::ranges::count(cores, true);
+  const double weight = 1e3 / std::ranges::count(cores, true);
   CoreTimes times;
-  std::ifstream file("/proc/stat");
-  std::string line;
-  std::getline(file, line);
-  while (std::getline(file, line) && line.starts_with("cpu")) {
-    std::istringstream fields(line.substr(3));
-    std::size_t core = 0;
-    double other = 0, disk = 0, hard = 0, soft = 0, stolen = 0;
-    fields >> core >> other >> other >> other >> other >> disk >> hard >> soft >> stolen;
-    if (core >= cores.size() || !cores[core]) continue;
-    times.interrupts_ms += weight * (hard + soft);
-    times.stolen_ms += weight * stolen;
-    times.disk_ms += weight * disk;
+  for (std::size_t number = 0; const CoreCounts& core : read_core_counts()) {
+    if (!cores[number++]) continue;
+    times.interrupts_ms += weight * core.interrupts;
+    times.stolen_ms += weight * core.stolen;
+    times.disk_ms += weight * core.disk;
   }
   return times;
 }

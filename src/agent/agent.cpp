@@ -412,6 +412,7 @@ void Agent::tick() {
   sessions_.tick(now_);
   network_.tick(now_);
   instruments_.tick();
+  pace_meter_.tick(now_);
   warnings_.tick(engine_, plan_.machine);
   if (owner_) owner_.tick(now_);
   if (ledger_) miss_ended_survivors();

@@ -8,6 +8,7 @@
 #include "agent/copy_executor.hpp"
 #include "agent/insight/engine_warnings.hpp"
 #include "agent/insight/instruments.hpp"
+#include "agent/insight/pace_meter.hpp"
 #include "agent/insight/rank_status.hpp"
 #include "agent/ledger_file.hpp"
 #include "agent/network_driver.hpp"
@@ -117,6 +118,7 @@ class Agent final : core::Host {
               std::size_t share) override {
     add_rank_status(snapshot, slot, sessions_[session].channel, share, engine_time());
   }
+  wire::Pace pace() override { return pace_meter_.pace(); }
   void acquaint(core::SessionId session, const wire::PeerReport& report) override {
     announce(session, report);
   }
@@ -157,6 +159,7 @@ class Agent final : core::Host {
   net::BulkLanes bulk_lanes_;  ///< After the sessions, so that it stops before their memory goes.
   NetworkDriver network_;
   CopyExecutor executor_;
+  PaceMeter pace_meter_{sessions_, engine_.directory()};
 
   std::array<epoll_event, 64> events_{};
   std::span<const epoll_event> ready_;  ///< Those of them that ended the last sleep.

@@ -77,6 +77,10 @@ class Sessions {
 
   Session& operator[](core::SessionId id) { return *by_id_.find(id.value)->second; }
 
+  void for_each(const auto& visit) const {
+    for (const core::SessionId id : active_) visit(std::as_const(*by_id_.at(id.value)));
+  }
+
   void on_event(os::Token token);
   [[nodiscard]] bool has_newcomers() const { return !newcomers_.empty(); }
   /// The caller has it find a way in, and then passes it to `admit`, which may yet refuse it.

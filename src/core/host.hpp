@@ -38,6 +38,7 @@ class Host {
   /// Lists that matcher's waiting receives and messages, up to `share` of each.
   virtual void add_to(wire::Snapshot& /*snapshot*/, SessionId /*session*/, wire::Slot /*slot*/,
                       std::size_t /*share*/) {}
+  virtual wire::Pace pace() { return {}; }
   /// Gives both sessions the zeroed memory of the ring that the notice is about to announce.
   virtual bool share_ring(SessionId /*sender*/, SessionId /*receiver*/,
                           const wire::PairNotice& /*notice*/) {

@@ -12,6 +12,7 @@
 #include "ipc/ring.hpp"
 #include "ipc/status_page.hpp"
 #include "ipc/user_time.hpp"
+#include "ipc/wait_account.hpp"
 #include "wire/rank_protocol.hpp"
 
 namespace orrery::ipc {
@@ -107,6 +108,8 @@ struct Channel {
 
   std::array<Errand, courier_limit> errands;
   PageRequest page_request;
+
+  WaitAccount waits;
 
   Fuses rank_death;  ///< For the DeathMark of the rank's watchdog.
 

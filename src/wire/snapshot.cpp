@@ -31,6 +31,9 @@ std::vector<std::byte> Snapshot::encode() const {
   put_list(bytes, operations);
   put_list(bytes, messages);
   put_list(bytes, losses);
+  put_list(bytes, pace.ranks);
+  put_list(bytes, pace.links);
+  bytes.insert(bytes.end(), bytes_of(pace.stolen).begin(), bytes_of(pace.stolen).end());
   return bytes;
 }
 
@@ -39,15 +42,19 @@ Outcome<Snapshot> Snapshot::decode(ByteView bytes) {
   Snapshot snapshot{header.value_or(SnapshotHeader{})};
   const bool whole = header && take_list(bytes, snapshot.endpoints) &&
                      take_list(bytes, snapshot.links) && take_list(bytes, snapshot.operations) &&
-                     take_list(bytes, snapshot.messages) && take_list(bytes, snapshot.losses);
-  if (!whole || !bytes.empty()) return failure("the agent's census has the wrong length");
+                     take_list(bytes, snapshot.messages) && take_list(bytes, snapshot.losses) &&
+                     take_list(bytes, snapshot.pace.ranks) && take_list(bytes, snapshot.pace.links);
+  if (!whole || bytes.size() != sizeof(Share))
+    return failure("the agent's census has the wrong length");
+  snapshot.pace.stolen = *take<Share>(bytes);
 
   const auto stray = [&](const auto& record) {
     return record.slot.value >= snapshot.endpoints.size();
   };
   if (std::ranges::any_of(snapshot.operations, stray) ||
       std::ranges::any_of(snapshot.messages, stray) ||
-      std::ranges::any_of(snapshot.losses, stray)) {
+      std::ranges::any_of(snapshot.losses, stray) ||
+      std::ranges::any_of(snapshot.pace.ranks, stray)) {
     return failure("the agent's census names an endpoint that it doesn't have");
   }
   return snapshot;

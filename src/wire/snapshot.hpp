@@ -5,6 +5,7 @@
 
 #include "base/outcome.hpp"
 #include "wire/commands.hpp"
+#include "wire/pace.hpp"
 
 namespace orrery::wire {
 
@@ -98,6 +99,7 @@ struct Snapshot {
   std::vector<Pending> operations;
   std::vector<Pending> messages;  ///< Oldest first, within an endpoint's context.
   std::vector<SnapshotLoss> losses;
+  Pace pace;
 
   [[nodiscard]] std::vector<std::byte> encode() const;
   /// Checks that every slot is that of an endpoint.

@@ -1,6 +1,7 @@
 #include <csignal>
 
 #include "base/settings.hpp"
+#include "base/threads.hpp"
 #include "cli/tools.hpp"
 
 namespace orrery::test {
@@ -55,6 +56,34 @@ TEST(Status, NamesACollectiveAndAllWhoHaveNotEnteredIt) {
   const Json status = job.status_with(
       "The allreduce in context 0 has been entered by ranks 0-2, 5, but not by ranks 3-4.");
   EXPECT_EQ(status["findings"][0]["kind"], "collective");
+}
+
+void expect_more_work_at_rank_2(const Words& words) {
+  const WaitingJob job(words, 4);
+  const Json status = job.status_with(R"({"cause":"more_work","machine":1,"ranks":[2],)");
+  EXPECT_GT(status["ranks"][0]["waiting"], status["ranks"][2]["waiting"]);
+  EXPECT_THAT(job.status(), HasSubstr("The others wait for rank 2 on machine 1"));
+}
+
+TEST(Status, NamesARankWithMoreWork) {
+  expect_more_work_at_rank_2(scene("--machines 2 --ranks-per-machine 2", "uneven"));
+}
+
+TEST(Status, NamesAnMpiRankWithMoreWork) {
+  if (SANITIZED) GTEST_SKIP() << "Open MPI can't load a sanitized provider";
+  expect_more_work_at_rank_2(orrery_run_over_provider("--machines 2 --ranks-per-machine 2",
+                                                      {WAITING_MPI_RANKS, "uneven"}));
+}
+
+TEST(Status, SeesAnotherProgramTakeARanksCore) {
+  const int core = ::sched_getcpu();
+  const WaitingJob job(scene("", "computing"), 1);
+  ASSERT_TRUE(confine(job.family("waiting_ranks").at(0), core));
+  // The kernel may share a core out by sessions, and a thread here would share with other tests.
+  const WaitingJob rival(scene("", "computing"), 1);
+  ASSERT_TRUE(confine(rival.family("waiting_ranks").at(0), core));
+  EXPECT_TRUE(eventually(
+      [&] { return Json::parse(job.status({"--json"}))["ranks"][0].value("stolen", 0.0) > 0.3; }));
 }
 
 TEST(Status, ListsLostPeers) {

@@ -92,6 +92,16 @@ void loss(const Job& job) {
   ::pause();
 }
 
+/// Rank 2 takes far longer over each step than the others.
+void uneven(const Job& job) {
+  const Group world = job.world();
+  while (world.barrier()) ::usleep(world.rank() == Rank{2} ? 200'000 : 1000);
+}
+
+void computing(const Job&) {
+  for (volatile bool goes_on = true; goes_on;) continue;
+}
+
 /// A million messages for rank 0, which receives none.
 void flood(const Job& job) {
   const Group world = job.world();
@@ -151,7 +161,8 @@ int main(int, char** arguments) {
       {"cycle", cycle},         {"mismatch", mismatch}, {"straggler", straggler},
       {"absentees", absentees}, {"loss", loss},         {"flood", flood},
       {"traffic", traffic},     {"death", death},       {"lasting-mismatch", lasting_mismatch},
-      {"stopped", stopped},     {"steps", steps}};
+      {"stopped", stopped},     {"steps", steps},       {"uneven", uneven},
+      {"computing", computing}};
   const auto job = Job::join();
   if (!job) return 1;
   std::puts("joined");

@@ -82,6 +82,17 @@ class Painter {
       if (link.lost != 0)
         job_snapshot_.machines[machine].lost_machines.push_back(static_cast<int>(place));
     }
+    wire::Pace& pace = job_snapshot_.machines[machine].pace;
+    pace.stolen = snapshot.pace.stolen;
+    for (wire::LinkPace link : snapshot.pace.links) {
+      const auto found = linked.find(link.peer);
+      if (found == linked.end()) continue;
+      link.peer.value = static_cast<std::uint16_t>(found->second);
+      pace.links.push_back(link);
+    }
+    for (const wire::RankPace& rank : snapshot.pace.ranks) {
+      job_snapshot_.parties[party_at(machine, rank.slot)].pace = rank;
+    }
     const auto peer_of = [&](wire::PeerId peer) {
       if (peer == wire::any_peer) return anybody;
       const auto found = linked.find(peer.machine);
@@ -121,6 +132,15 @@ class Painter {
   std::map<std::pair<std::size_t, Rank>, PartyIndex> by_rank_;
 };
 
+core::Verdict judge(const JobSnapshot& job_snapshot) {
+  std::vector<wire::Pace> paces(job_snapshot.machines.size());
+  std::ranges::transform(job_snapshot.machines, paces.begin(), &MachineSight::pace);
+  for (const Party& party : job_snapshot.parties) {
+    if (party.pace && !party.is_spare) paces[party.machine].ranks.push_back(*party.pace);
+  }
+  return core::find_laggards(paces);
+}
+
 }  // namespace
 
 const char* Party::state() const {
@@ -136,6 +156,7 @@ const char* Party::state() const {
 JobSnapshot JobSnapshot::of(const JobAccess& job, const std::vector<Response>& responses) {
   JobSnapshot job_snapshot = Painter(job, responses).paint();
   extract_recoveries(job_snapshot, job.table.ranks.size());
+  job_snapshot.verdict = judge(job_snapshot);
   return job_snapshot;
 }
 

@@ -3,6 +3,7 @@
 
 #include "cli/status/survey.hpp"
 #include "cli/wording.hpp"
+#include "core/insight/laggards.hpp"
 #include "wire/contexts.hpp"
 #include "wire/team_recovery.hpp"
 
@@ -26,6 +27,7 @@ struct Party {
   std::uint64_t messages = 0;
   std::uint64_t losses = 0;
   std::uint64_t unexpected_bytes = 0;
+  std::optional<wire::RankPace> pace;
 
   /// "running", "stopped", "dead", "left", "unattached" or "unknown".
   [[nodiscard]] const char* state() const;
@@ -52,6 +54,7 @@ struct MachineSight {
   std::string address;
   Outcome<wire::SnapshotHeader> header;  ///< Or why it gave none.
   std::vector<int> lost_machines;
+  wire::Pace pace;  ///< Its links' peers are places in `JobSnapshot::machines`.
 };
 
 /// Each machine is seen at one moment, but not all at the same one.
@@ -66,6 +69,7 @@ struct JobSnapshot {
   std::vector<Entry> messages;
   std::vector<Loss> losses;
   std::vector<wire::TeamRecovery> recoveries;
+  core::Verdict verdict;
   std::optional<Rank> focus;  ///< Set by `narrow_to`.
 
   [[nodiscard]] std::string name_of(PartyIndex party) const {

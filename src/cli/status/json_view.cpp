@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "cli/status/laggards.hpp"
 #include "cli/status/recoveries.hpp"
 #include "cli/status/views.hpp"
 #include "orrery/orrery.hpp"
@@ -22,6 +23,18 @@ Json describe(const JobSnapshot& job_snapshot, const Finding& finding) {
   return {{"kind", name(finding.kind)}, {"ranks", ranks}, {"text", finding.text}};
 }
 
+Json describe(const JobSnapshot& job_snapshot, const core::Laggard& laggard) {
+  Json ranks = Json::array();
+  for (const PartyIndex party : parties_of(job_snapshot, laggard))
+    ranks.push_back(reference_to(job_snapshot, party));
+  return {{"cause", name(laggard.cause)},
+          {"machine", laggard.machine},
+          {"ranks", ranks},
+          {"share", laggard.share},
+          {"fault_of_machine", laggard.is_fault_of_machine()},
+          {"text", sentence_on(job_snapshot, laggard)}};
+}
+
 Json describe(const JobSnapshot& job_snapshot, const MachineSight& sight) {
   Json json{{"machine", &sight - job_snapshot.machines.data()}, {"address", sight.address}};
   if (!sight.header) {
@@ -35,19 +48,27 @@ Json describe(const JobSnapshot& job_snapshot, const MachineSight& sight) {
                {"pinned_bytes", header.statistics.pinned_bytes},
                {"pinned_limit", header.pinned_limit},
                {"unexpected_limit", header.unexpected_limit},
+               {"stolen", sight.pace.stolen / 1e3},
                {"lost_machines", sight.lost_machines}});
   return json;
 }
 
 Json describe(const JobSnapshot& job_snapshot, const Party& party) {
-  return {{"rank", reference_to(job_snapshot, &party - job_snapshot.parties.data())},
-          {"machine", party.machine},
-          {"state", party.state()},
-          {"process", party.process},
-          {"operations", party.operations},
-          {"messages", party.messages},
-          {"lost_peers", party.losses},
-          {"unexpected_bytes", party.unexpected_bytes}};
+  Json json{{"rank", reference_to(job_snapshot, &party - job_snapshot.parties.data())},
+            {"machine", party.machine},
+            {"state", party.state()},
+            {"process", party.process},
+            {"operations", party.operations},
+            {"messages", party.messages},
+            {"lost_peers", party.losses},
+            {"unexpected_bytes", party.unexpected_bytes}};
+  if (party.pace) {
+    json.update({{"waiting", party.pace->waiting / 1e3},
+                 {"waits_per_second", party.pace->waits_per_second},
+                 {"stolen", party.pace->stolen / 1e3},
+                 {"interrupts", party.pace->interrupts / 1e3}});
+  }
+  return json;
 }
 
 Json describe(const JobSnapshot& job_snapshot, const Entry& entry) {
@@ -103,6 +124,7 @@ std::string as_json(const JobSnapshot& job_snapshot, const std::vector<Finding>&
     text += ']';
   };
   add_list("findings", findings);
+  add_list("laggards", job_snapshot.verdict.laggards);
   add_list("machines", job_snapshot.machines);
   add_list("ranks", job_snapshot.parties);
   add_list("operations", job_snapshot.operations);

@@ -2,6 +2,7 @@
 #include <map>
 #include <set>
 
+#include "cli/status/laggards.hpp"
 #include "cli/status/recoveries.hpp"
 #include "cli/status/views.hpp"
 #include "cli/table.hpp"
@@ -74,6 +75,8 @@ class Writer {
   std::string write(const std::vector<Finding>& findings) && {
     write_heading();
     write_findings(findings);
+    text_ +=
+        laggards_as_text(job_snapshot_, detail_ == Detail::full ? SIZE_MAX : findings_of_a_kind);
     text_ += recoveries_as_text(job_snapshot_);
     write_entries("Waiting operations", job_snapshot_.operations, &Party::operations,
                   &Writer::operation_row);

@@ -12,6 +12,7 @@
 #include "core/link/damage_watch.hpp"
 #include "core/link/evictions.hpp"
 #include "core/link/idleness.hpp"
+#include "core/link/intake.hpp"
 #include "core/link/knocks.hpp"
 #include "core/link/lease.hpp"
 #include "core/link/probe.hpp"
@@ -137,6 +138,7 @@ struct Link {
   Instant dialled_at;
   Instant connected_at;
   Instant answered_at_tick;  ///< The machine's `Gossip::answered_for`, as the last tick saw it.
+  Intake intake;
   BlackHoleWatch black_hole;
   DamageWatch stream_damage;
   DamageWatch lane_damage;

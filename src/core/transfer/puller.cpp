@@ -166,6 +166,7 @@ void Puller::landed(Machine& machine, wire::SliceId slice, Cause cause, bool sou
   if (route.stuck.contains(slice)) {
     wake_resting();
   } else {
+    machine.link.intake.note(found->second.range.length, found->second.asked_at, environment_.now);
     ingress_.note_overload(route.source, environment_.host_load.overloaded());
     ingress_.landed(route.source, found->second.range.length, found->second.asked_at,
                     environment_.now);

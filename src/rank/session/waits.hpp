@@ -6,6 +6,7 @@
 #include "rank/api/deadline.hpp"
 #include "rank/session/core_loan.hpp"
 #include "rank/session/progress_engine.hpp"
+#include "rank/session/wait_meter.hpp"
 #include "rank/session/wait_tracer.hpp"
 
 namespace orrery::rank {
@@ -34,7 +35,12 @@ class Waits {
     };
     if (!progress_.has_burst_ended() && !(deadline.immediate() && condition()))
       progress_.end_burst();
-    if (deadline.immediate()) return test(std::cref(holds));
+    if (deadline.immediate()) {
+      wait_meter_.begin_test();
+      const bool has_held = test(std::cref(holds));
+      wait_meter_.end_test(has_held);
+      return has_held;
+    }
     WaitTracer::Wait traced(wait_tracer_);
     // A neighbour's answer takes less time than telling the agent of the wait would add to it.
     // But the progress thread must know at once that a collective is looked after.
@@ -44,7 +50,9 @@ class Waits {
       spin_pause();
     }
     begin_waiting();
+    wait_meter_.begin();
     const bool has_held = spin_then_sleep(std::cref(holds), deadline, nap);
+    wait_meter_.end(has_held);
     end_waiting();
     if (!has_held) traced.time_out();
     return has_held;
@@ -93,6 +101,7 @@ class Waits {
   ProgressEngine& progress_;
   std::atomic<wire::CoreLayout> layout_{};
   WaitTracer wait_tracer_{lock_, commands_, reports_.traces()};
+  WaitMeter wait_meter_{channel_.waits};
 
   alignas(cache_line_bytes) std::atomic<std::uint32_t> waiting_threads_ = 0;
   std::uint32_t sleep_ticket_ = 0;  ///< Under the lock.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cli/status/views.hpp"
+#include "wire/team_note.hpp"
 
 namespace orrery::cli {
 namespace {
@@ -67,6 +68,19 @@ TEST(Diagnosis, ACycleLeavesOutThoseWhoMerelyWaitForIt) {
   }
   ASSERT_THAT(scene.kinds(), ElementsAre(Kind::cycle, Kind::straggler));
   EXPECT_THAT(diagnose(scene.job_snapshot())[0].parties, ElementsAre(1, 2, 3));
+}
+
+TEST(Diagnosis, NobodyWaitsForASpare) {
+  Scene scene(3, 1);
+  for (Response& response : scene.responses) response.snapshot->pace.ranks = {{.waiting = 500}};
+  scene.responses[2].snapshot->pace.ranks[0].waiting = 0;
+  EXPECT_THAT(as_text(scene.job_snapshot(), {}, Detail::fitting),
+              HasSubstr("The others wait for rank 2 on machine 2: more work"));
+  scene.post(2, -1,
+             {.activity = Activity::receive,
+              .context = wire::team_report_context,
+              .tag = wire::team_spare_tag});
+  EXPECT_THAT(scene.job_snapshot().verdict.laggards, IsEmpty());
 }
 
 TEST(Diagnosis, YoungWaitsAreOrdinaryTraffic) {

@@ -1,0 +1,42 @@
+# Who the others wait for
+
+On 500 machines [the step was its tail](where-the-time-goes.md), and finding the machines behind that took a patched benchmark. A real program has no steps that Orrery knows of, and a trace is too dear to leave on.
+So each agent now measures its machine all the time (`agent/insight/pace_meter`), and one function without I/O compares the machines (`core/insight/laggards`). `orrery status` prints its verdict.
+A team that replaces slow machines is to use the same function, so the worst mistake is to call more work a fault of the machine.
+
+## The design
+
+**Who.** A rank that holds the others up waits less than they do. Its main thread adds up its waits in shared memory, at two readings of the clock for each. Rates fade with a time constant of 4 s.
+
+**Why.** Losses are taken as shares of a rank's working time, less those of the typical rank. They are the cause only if they explain half of its lag, and otherwise it has more work.
+
+| To tell stolen time | What was wrong with it alone |
+|---|---|
+| The scheduler's count of time in the queue | A waiting rank yields to the agent, and a rank with more traffic makes way for its own couriers. Both count. |
+| The machine's busy time, less the job's CPU time | It doesn't say on which core, and programs of idle priority count though they take nothing. |
+| Wall time less CPU time, outside waits | A rank that sleeps or writes a file looks robbed. It also needs the CPU clock around waits, which is a system call, so only 250 waits a second are sampled. |
+| The hypervisor's count | It misses other programs. |
+
+So the third is the estimate, the first two bound it from above, and the fourth from below. These faults were argued. The ones below were seen.
+
+**Links.** The agent times the slices from each machine, and looks at each tick whether a control stream has 32 KB unacknowledged. A machine is named for a low rate while its links are busy, and not for their being busy.
+
+## Wrong guesses
+
+These showed on a host whose hypervisor took 10 to 40% of every core, which made it a hard test.
+
+| Guess | What happened | Now |
+|---|---|---|
+| A laggard waits at most 60% as long as the typical rank. | With 40% more work, ranks waited 30% against 43, and nobody was named. | A tenth of the time is enough. More work, which has no other evidence, also needs a quarter of the typical wait. |
+| Failed tests that follow quickly, counted 16 at a time, are waiting. | A rank in a loop of `MPI_Testall` lends its core within the tests. It showed 45% waiting against 66, and 40% stolen against 13. | Tests in a streak are timed like waits. It shows 66 against 66. |
+| The sample of waits is fair. | In steps of 50 us it gave no stolen time where the hypervisor counted 24%. A stall earns samples, which the short waits after it spend. | The hypervisor's count is the floor. |
+| The heartbeats know the round trip. | They had 0.5 ms on loopback, and a calm job was said to wait for the network. | The least of those and the messages' counts. |
+| Of a link's two ends, the shorter round trip is right. | One end had 1.1 ms on a link of 2, and once the link was not named. | The longer counts. |
+
+## What it can't see
+
+- **A slow link under messages that skip the agents.** With halos of 16 KB on direct connections and one machine at 100 Mbit/s, nobody was named. The sends that a rank keeps don't tell a slow link from a late receiver.
+  The kernel's delivery rate for those sockets might, and was not tried.
+- **A slower core** looks like more work. It would take a probe of fixed work.
+- **A fault that most ranks share** is the typical state.
+- **Stolen time at a machine whose ranks sleep,** unless the hypervisor counts it. That rule has only a unit test, since a hypervisor can't be staged here.

@@ -1,0 +1,42 @@
+#include "base/cpu_counts.hpp"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <ctime>
+#include <memory>
+
+namespace orrery {
+
+/// The file's first line is the sum of the cores' lines, which follow it.
+std::vector<CoreCounts> read_core_counts() {
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen("/proc/stat", "re"), std::fclose);
+  std::array<char, 256> line{};
+  const auto read_line = [&] {
+    return std::fgets(line.data(), line.size(), file.get()) != nullptr;
+  };
+  if (!file || !read_line()) return {};
+  const double tick = 1.0 / static_cast<double>(::sysconf(_SC_CLK_TCK));
+  std::vector<CoreCounts> cores;
+  unsigned core = 0;
+  unsigned long idle = 0, disk = 0, hard = 0, soft = 0, stolen = 0;
+  while (read_line() &&
+         std::sscanf(line.data(), "cpu%u %*u %*u %*u %lu %lu %lu %lu %lu", &core, &idle, &disk,
+                     &hard, &soft, &stolen) == 6 &&
+         core < CPU_SETSIZE) {
+    cores.resize(core + 1);
+    cores[core] = {idle * tick, disk * tick, (hard + soft) * tick, stolen * tick};
+  }
+  return cores;
+}
+
+Duration process_cpu_time(pid_t process) {
+  clockid_t clock{};
+  timespec time{};
+  if (::clock_getcpuclockid(process, &clock) == 0) ::clock_gettime(clock, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+}  // namespace orrery
