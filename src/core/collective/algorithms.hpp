@@ -20,7 +20,7 @@ void scan_short(Builder& builder, const Stages& stages, Range bytes);
 std::optional<Place> total_before(Builder& builder, const Stages& stages, Place values,
                                   std::size_t length);
 void finish_scan(Builder& builder, std::optional<Place> before, Range bytes);
-void allgather_short(Builder& builder);
+void allgather_short(Builder& builder, bool in_segment);
 /// Its messages. `all` has the blocks in the order of their positions, and `offset_of` gives where
 /// each begins, and the last ends.
 void swap_blocks(Builder& builder, const Stages& stages, Place all,
@@ -34,7 +34,6 @@ void scan_in_segment(Builder& builder);
 /// As `swap_blocks`, but it also puts the input in its place.
 void swap_blocks_in_segment(Builder& builder, Place all,
                             absl::FunctionRef<std::size_t(std::size_t)> offset_of);
-void allgather_in_segment(Builder& builder);
 /// A gather, scatter or alltoall on one machine.
 void exchange_blocks_in_segment(Builder& builder);
 

@@ -125,15 +125,6 @@ void swap_blocks_in_segment(Builder& builder, Place all,
   pass_on_from_leader(builder, all, offset_of(topology.size()));
 }
 
-void allgather_in_segment(Builder& builder) {
-  const Topology& topology = builder.topology;
-  const std::size_t block = builder.call.length;
-  const Place all = topology.in_rank_order() ? output : builder.scratch(topology.size() * block);
-  swap_blocks_in_segment(builder, all, [&](std::size_t position) { return position * block; });
-  for (std::size_t position = 0; position < topology.size(); ++position)
-    builder.copy(all + position * block, output + topology.rank_at(position) * block, block);
-}
-
 void exchange_blocks_in_segment(Builder& builder) {
   const Call& call = builder.call;
   const std::size_t size = builder.topology.size();

@@ -120,12 +120,32 @@ void plan_gather_or_scatter(Builder& builder) {
   by_machine ? gather_or_scatter_by_machine(builder) : gather_or_scatter_directly(builder);
 }
 
-void plan_allgather(Builder& builder) {
-  const std::size_t size = builder.topology.size();
-  std::size_t total = builder.call.varies ? 0 : size * builder.call.length;
+/// For an allgather.
+std::size_t length_of_blocks(const Builder& builder) {
+  std::size_t total = builder.call.varies ? 0 : builder.topology.size() * builder.call.length;
   for (const Part& part : builder.call.output_parts) total += part.length;
+  return total;
+}
+
+bool is_short_allgather(const Builder& builder) {
+  return length_of_blocks(builder) / builder.topology.size() <= builder.tuning.short_block;
+}
+
+/// On one machine each member publishes only its own block.
+bool plan_allgather_in_segment(Builder& builder) {
+  std::size_t longest = builder.call.length;
+  for (const Part& part : builder.call.output_parts) longest = std::max(longest, part.length);
+  const bool is_local = builder.topology.machine_count() == 1;
+  const bool fits =
+      (is_local ? longest : length_of_blocks(builder)) <= Segment::longest_publication;
+  if (!fits || !(is_local || is_short_allgather(builder))) return false;
+  allgather_short(builder, true);
+  return true;
+}
+
+void plan_allgather(Builder& builder) {
   builder.name(recursive_multiplying);
-  if (total / size <= builder.tuning.short_block) return allgather_short(builder);
+  if (is_short_allgather(builder)) return allgather_short(builder, false);
   builder.name("multi-lane");
   builder.check_with_neighbours();
   allgather_long(builder);
@@ -174,7 +194,8 @@ bool plan_alltoall_in_segment(Builder& builder) {
 /// False, with no step added, if no algorithm for a segment serves the call.
 bool choose_in_segment(Builder& builder) {
   const Call& call = builder.call;
-  if (call.varies) return false;
+  if (call.varies && call.kind != Kind::allgather && call.kind != Kind::reduce_scatter)
+    return false;
   const bool is_local = builder.topology.machine_count() == 1;
   const bool one_fits = call.length <= Segment::longest_publication;
   const bool all_fit = call.length * builder.topology.size() <= Segment::longest_publication;
@@ -187,9 +208,7 @@ bool choose_in_segment(Builder& builder) {
     case Kind::allreduce:
     case Kind::reduce:
     case Kind::reduce_scatter: return plan_reduction_in_segment(builder);
-    case Kind::allgather:
-      return use_if(is_local ? one_fits : all_fit && call.length <= builder.tuning.short_block,
-                    allgather_in_segment);
+    case Kind::allgather: return plan_allgather_in_segment(builder);
     case Kind::gather:
     case Kind::scatter:
       if (is_local)

@@ -151,7 +151,7 @@ void swap_blocks(Builder& builder, const Stages& stages, Place all,
 }
 
 /// The blocks are gathered in the order of their positions: in the output, if that is its order.
-void allgather_short(Builder& builder) {
+void allgather_short(Builder& builder, bool in_segment) {
   const Topology& topology = builder.topology;
   const Blocks blocks = builder.call.output_blocks();
   absl::InlinedVector<std::size_t, 65> offsets{0};
@@ -164,9 +164,13 @@ void allgather_short(Builder& builder) {
   const std::size_t total = offsets.back();
   const Place all = is_output_order ? output : builder.scratch(total);
 
-  builder.copy(input, all + offsets[topology.position_of(builder.self)], builder.call.length);
-  swap_blocks(builder, topology.short_stages(), all,
-              [&](std::size_t position) { return offsets[position]; });
+  const auto offset_of = [&](std::size_t position) { return offsets[position]; };
+  if (in_segment) {
+    swap_blocks_in_segment(builder, all, offset_of);
+  } else {
+    builder.copy(input, all + offsets[topology.position_of(builder.self)], builder.call.length);
+    swap_blocks(builder, topology.short_stages(), all, offset_of);
+  }
   for (std::size_t position = 0; position < topology.size(); ++position) {
     const Part block = blocks[topology.rank_at(position)];
     builder.copy(all + offsets[position], output + block.offset, block.length);

@@ -21,6 +21,10 @@ void pick_each(const void* lower, const void* upper, void* result, std::size_t c
 void Runner::plan(const Call& call, const Topology& topology) {
   collective::plan(call, topology, by_messages_, tuning_);
   in_segment_.steps.clear();
+  // The lists are not kept, so what rests on them can't be planned later.
+  const bool has_common_list = call.kind == Kind::allgather || call.kind == Kind::reduce_scatter;
+  if (call.varies && has_common_list && topology.suits_segment())
+    is_whole_in_segment_ = plan_in_segment(call, topology, in_segment_, tuning_);
   call_ = call;
   call_.input_parts = call_.output_parts = {};
   topology_ = &topology;
