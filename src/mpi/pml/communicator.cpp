@@ -33,6 +33,24 @@ void discard(const Group& group, Rank from, std::uint32_t number, std::uint32_t 
   while (auto claim = group.claim(from, all)) discard(std::move(*claim), peers, in_world);
 }
 
+/// Null if the agent refuses. The last holder takes it out of `groups`.
+std::shared_ptr<const Group> share_group(Context context, const std::vector<Rank>& named,
+                                         const Peers& peers, Communicator::Groups& groups) {
+  const auto entry = groups.try_emplace({context, named}).first;
+  if (auto shared = entry->second.lock()) return shared;
+  auto group = peers.world().subgroup(context, named);
+  if (!group) {
+    groups.erase(entry);
+    return nullptr;
+  }
+  std::shared_ptr<const Group> shared(new Group(std::move(*group)), [&groups, entry](Group* last) {
+    groups.erase(entry);
+    delete last;
+  });
+  entry->second = shared;
+  return shared;
+}
+
 }  // namespace
 
 void discard_messages(Mailbox mailbox, Peers& peers) {
@@ -82,7 +100,7 @@ Context next_collective_context(MPI_Comm comm, std::uint32_t number,
 }
 
 std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& peers,
-                                                   Generations& generations) {
+                                                   Generations& generations, Groups& groups) {
   std::unique_ptr<Communicator> made(new Communicator);
   made->number_ = ompi_comm_get_cid(comm);
   made->named_ = ranks_in_world(comm->c_remote_group);
@@ -93,11 +111,11 @@ std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& p
   made->generation_ = generations.next(hash_of(made->members_, made->number_));
   made->identity_ = hash_of(made->members_, std::uint64_t{made->generation_} << 32 | made->number_);
 
-  auto group = peers.world().subgroup(context_for(made->members_, made->number_), made->named_);
-  if (!group) return nullptr;
-  made->group_ = std::move(*group);
-  made->tenancy_ = {made->group_.context(), hash_of(made->members_, 0)};
-  group = made->group_.with_context(for_collectives);
+  made->group_ =
+      share_group(context_for(made->members_, made->number_), made->named_, peers, groups);
+  if (made->group_ == nullptr) return nullptr;
+  made->tenancy_ = {made->group_->context(), hash_of(made->members_, 0)};
+  auto group = made->group_->with_context(for_collectives);
   if (!group) return nullptr;
   made->group_for_collectives_ = std::move(*group);
   made->review(peers);
@@ -123,12 +141,12 @@ TagFilter Communicator::filter_for(int tag) const {
 }
 
 void Communicator::discard_messages(Peers& peers, bool of_collectives) const {
-  discard(group_, any_source, number_, of_collectives ? UINT32_MAX : INT32_MAX, peers,
+  discard(*group_, any_source, number_, of_collectives ? UINT32_MAX : INT32_MAX, peers,
           [&](Rank rank) { return in_world(rank.value); });
 }
 
 void Communicator::discard_messages_from(Rank member, Peers& peers) const {
-  discard(group_, member, number_, INT32_MAX, peers,
+  discard(*group_, member, number_, INT32_MAX, peers,
           [&](Rank rank) { return in_world(rank.value); });
 }
 

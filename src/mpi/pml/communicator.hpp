@@ -75,9 +75,13 @@ void discard_messages(Mailbox mailbox, Peers& peers);
 
 class Communicator {
  public:
+  /// Those that have the same context and name the same ranks share a group, which spares the
+  /// agent a list of its members for each.
+  using Groups = std::map<std::pair<Context, std::vector<Rank>>, std::weak_ptr<const Group>>;
+
   /// Null if the agent refuses, or if a member is of another job.
   static std::unique_ptr<Communicator> create(MPI_Comm comm, const Peers& peers,
-                                              Generations& generations);
+                                              Generations& generations, Groups& groups);
   /// Open MPI has a place for this in its own communicator.
   static Communicator* of(MPI_Comm comm) {
     return reinterpret_cast<Communicator*>(comm->c_pml_comm);
@@ -86,7 +90,7 @@ class Communicator {
   // These may be called without the messenger's lock.
 
   /// Whom a call can name. In an intercommunicator that is the remote group.
-  [[nodiscard]] const Group& group() const { return group_; }
+  [[nodiscard]] const Group& group() const { return *group_; }
   /// The same members, in a context that is this communicator's alone.
   [[nodiscard]] const Group& group_for_collectives() const { return group_for_collectives_; }
   /// The members may start their persistent collectives in different orders, so each of those takes
@@ -94,7 +98,7 @@ class Communicator {
   [[nodiscard]] bool has_spare_context() const { return contexts_taken_ < spare_contexts; }
   Context take_spare_context();
   [[nodiscard]] Rank in_world(int rank) const { return named_[rank]; }
-  [[nodiscard]] Mailbox mailbox() const { return {group_.context(), number_}; }
+  [[nodiscard]] Mailbox mailbox() const { return {group_->context(), number_}; }
   [[nodiscard]] Tenancy tenancy() const { return tenancy_; }
   [[nodiscard]] Tag tag_for(int tag) const;
   /// A member whose count is wrongly 0 leaves out a message or a receive. The next then has another
@@ -166,7 +170,7 @@ class Communicator {
 
   Communicator() = default;
 
-  Group group_;
+  std::shared_ptr<const Group> group_;
   Group group_for_collectives_;
   Tenancy tenancy_;
   std::uint64_t identity_ = 0;

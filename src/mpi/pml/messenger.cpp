@@ -76,7 +76,7 @@ Result<> Messenger::meet(std::span<const Address> addresses) {
 
 bool Messenger::add(MPI_Comm comm) {
   const Visit visit(*this);
-  std::unique_ptr<Communicator> made = Communicator::create(comm, *peers_, generations_);
+  std::unique_ptr<Communicator> made = Communicator::create(comm, *peers_, generations_, groups_);
   if (made == nullptr) return false;
   made->failures_before_making = failures_;
   if (OMPI_COMM_IS_INTER(comm) && Communicator::of(comm->c_local_comm) != nullptr) {

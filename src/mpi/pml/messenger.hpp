@@ -165,6 +165,7 @@ class Messenger {
   std::optional<Peers> peers_;
   LossMessage loss_message_;
   Generations generations_;
+  Communicator::Groups groups_;
   std::map<MPI_Comm, std::unique_ptr<Communicator>> communicators_;
   std::multiset<Tenancy> tenancies_;
   CollectiveContexts collective_contexts_;

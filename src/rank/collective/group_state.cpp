@@ -116,7 +116,14 @@ Result<Group> GroupState::with_context(Context context) {
   const std::lock_guard only_one(session_->membership_mutex());
   reintroduce();
   auto state = std::make_shared<GroupState>(session_, members_, context);
-  state->enroll_in_own_context();
+  // MPI has such a group only for its collectives, which post no wildcard, and keeps this one
+  // beside it. So a new communicator costs the agent nothing.
+  if (wire::is_of_mpi(context) && wire::is_of_mpi(context_)) {
+    state->enrolled_in_ = enrolled_in_;
+    state->hear_earlier_news();
+  } else {
+    state->enroll_in_own_context();
+  }
   return Handles::group(std::move(state));
 }
 
@@ -210,6 +217,10 @@ void GroupState::enroll_in_own_context() {
   if (members_.contexts[context_]++ == 0) tell_agent(wire::Enrolment::enroll, context_, 0);
   enrolled_ = true;
   session_->enrolled().members.merge(entry);
+  hear_earlier_news();
+}
+
+void GroupState::hear_earlier_news() {
   if (needs_relays(members_)) session_->pass_on_earlier_farewell(collective_context());
   look_for_losses();
 }
@@ -359,7 +370,7 @@ void GroupState::begin_collective() {
   if (!std::exchange(history_.begun, true) && members_.by_address()) {
     session_->notify(made_in_, wire::EnrollCommand{.change = wire::Enrolment::watch,
                                                    .peer = wire::any_peer,
-                                                   .context = context_});
+                                                   .context = enrolled_in_});
   }
   if (!find_topology()) return;
   {

@@ -178,6 +178,7 @@ class GroupState {
   void tell_agent_of(const Members& members, Epoch epoch, wire::Enrolment change, Context context,
                      std::size_t first_rank);
   void enroll_in_own_context();
+  void hear_earlier_news();
   void leave_own_context();
   Result<Rank> admit(std::span<const Address> addresses);
   void append(std::span<const wire::PeerId> peers, std::span<const Address> addresses);
@@ -186,6 +187,7 @@ class GroupState {
   Members& members_;
   const Context context_;
 
+  Context enrolled_in_ = context_;  ///< Another group's, if this one is only for collectives.
   bool enrolled_ = false;
   Epoch made_in_;
   PeerLog::Stamp made_at_ = 0;
