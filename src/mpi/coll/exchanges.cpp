@@ -78,30 +78,44 @@ void broadcast_through_leader(Schedule& schedule, const Block& data, int root) {
 }
 
 /// No two blocks have the same mark, and several almost never cancel out.
-std::uint64_t mark_of_block(std::uint64_t from, std::uint64_t to) {
-  std::uint64_t mark = (from << 32 | to) + 1;
+std::uint64_t mark_of_block(std::uint64_t from, std::uint64_t to, std::uint64_t length) {
+  std::uint64_t mark = (from << 32 | to) + 1 + length * 0xbf58476d1ce4e5b9;
   for (int round = 0; round < 3; ++round) mark = (mark ^ mark >> 31) * 0x9e3779b97f4a7c15;
   return mark;
 }
 
+/// Both ends of a block mark it, with its length if they must agree on that.
+std::uint64_t tally_of(MPI_Comm comm, const Layout& out, const Layout& in, bool with_lengths) {
+  std::uint64_t tally = 0;
+  const auto mark = [&](const Block& block, int from, int to) {
+    if (!block.is_empty()) tally ^= mark_of_block(from, to, with_lengths ? block.bytes() : 0);
+  };
+  for (int peer = 0; peer < peer_count(comm); ++peer) {
+    mark(out[peer], comm->c_my_rank, peer);
+    mark(in[peer], peer, comm->c_my_rank);
+  }
+  return tally;
+}
+
 /// In an all-to-all with a request, nothing else would end the wait for a block that was wrongly
 /// left out. Among a few members an empty block is therefore a message. Among many that would link
-/// every two machines, so each gets a tally to settle, in which both ends of a block mark it.
+/// every two machines, so each gets a tally to settle.
 std::optional<std::uint64_t> guard_empty_blocks(Schedule& schedule, const Layout& out,
                                                 const Layout& in) {
-  constexpr int most_linked_members = 64;
   if (schedule.is_blocking() || in.has_one_length()) return std::nullopt;
-  MPI_Comm comm = schedule.comm();
-  if (peer_count(comm) <= most_linked_members || !schedule.can_run()) {
-    schedule.keep_empty_blocks();
-    return std::nullopt;
-  }
-  std::uint64_t tally = 0;
-  for_each_peer(comm, [&](int peer) {
-    if (!out[peer].is_empty()) tally ^= mark_of_block(comm->c_my_rank, peer);
-    if (!in[peer].is_empty()) tally ^= mark_of_block(peer, comm->c_my_rank);
-  });
-  return tally;
+  if (peer_count(schedule.comm()) > most_linked_members && schedule.can_run())
+    return tally_of(schedule.comm(), out, in, false);
+  schedule.keep_empty_blocks();
+  return std::nullopt;
+}
+
+void post_blocks(Schedule& schedule, const Layout& out, const Layout& in) {
+  // The messages of a request have no stamp, so its tag keeps them apart.
+  const Channel channel = schedule.reserve_channel(schedule.comm());
+  receive_from_all(schedule, in, channel);
+  send_to_all(schedule, out, channel);
+  const int rank = channel.comm->c_my_rank;
+  if (OMPI_COMM_IS_INTRA(channel.comm)) schedule.copy(out[rank], in[rank]);
 }
 
 /// In round r, the ranks whose numbers add up to r swap their blocks. So a member needs a copy of
@@ -201,14 +215,23 @@ void allgather(Schedule& schedule, const Block& part, const Layout& all) {
 
 void alltoall(Schedule& schedule, const Layout& out, const Layout& in) {
   if (out.is_in_place()) return alltoall_in_place(schedule, in);
-  // The messages of a request have no stamp, so its tag keeps them apart.
-  const Channel channel = schedule.reserve_channel(schedule.comm());
   const auto tally = guard_empty_blocks(schedule, out, in);
-  receive_from_all(schedule, in, channel);
-  send_to_all(schedule, out, channel);
-  const int rank = channel.comm->c_my_rank;
-  if (OMPI_COMM_IS_INTRA(channel.comm)) schedule.copy(out[rank], in[rank]);
+  post_blocks(schedule, out, in);
   if (tally) schedule.settle_tally(*tally);
+}
+
+void tallied_alltoall(Schedule& schedule, const Layout& out, const Layout& in) {
+  post_blocks(schedule, out, in);
+  schedule.settle_tally(tally_of(schedule.comm(), out, in, true));
+}
+
+int alltoall_at_once(MPI_Comm comm, const Layout& out, const Layout& in) {
+  Schedule schedule(comm, Mode::blocking);
+  const Channel channel = schedule.ordered_channel();
+  for_each_peer(comm, [&](int peer) { schedule.receive_at_most(in[peer], peer, channel); });
+  for_each_peer(comm, [&](int peer) { schedule.send(out[peer], peer, channel); });
+  schedule.copy(out[comm->c_my_rank], in[comm->c_my_rank]);
+  return schedule.finish();
 }
 
 /// Even an empty block is a message. Where the blocks vary, a receiver may offer more than is sent,

@@ -9,10 +9,19 @@
 
 namespace orrery::mpi::coll {
 
+/// Messages between all of more members would link too many machines.
+inline constexpr int most_linked_members = 64;
+
 void gather(Schedule& schedule, const Block& part, const Layout& all, int root);
 void scatter(Schedule& schedule, const Layout& all, const Block& part, int root);
 void allgather(Schedule& schedule, const Block& part, const Layout& all);
 void alltoall(Schedule& schedule, const Layout& out, const Layout& in);
+/// Only for a schedule that `can_run`. It sends no empty block, and fails at every member if the
+/// two ends of any block disagree.
+void tallied_alltoall(Schedule& schedule, const Layout& out, const Layout& in);
+/// A blocking one within a group. As in Open MPI, every block is a message, which may be shorter
+/// than its receive.
+int alltoall_at_once(MPI_Comm comm, const Layout& out, const Layout& in);
 void exchange_with_neighbours(Schedule& schedule, const Layout& out, const Layout& in);
 void broadcast(Schedule& schedule, void* buffer, int count, MPI_Datatype type, int root);
 void barrier_between_groups(Schedule& schedule);

@@ -45,6 +45,11 @@ void collect(Schedule& schedule, const Block& own, const Layout& all, auto start
   blocks.unpack();
 }
 
+bool stays_in_shared_memory(MPI_Comm comm) {
+  return ompi_comm_size(comm) <= most_linked_members &&
+         !ompi_group_have_remote_peers(comm->c_local_group);
+}
+
 }  // namespace
 
 void barrier(Schedule& schedule) {
@@ -103,9 +108,13 @@ void allgather(Schedule& schedule, const Block& part, const Layout& all) {
 }
 
 /// In place, Orrery's would copy all blocks, where a swap between pairs copies one at a time.
+/// Where blocks vary, it would send the empty ones, which are often nearly all. That costs
+/// less than a tally only in shared memory.
 void alltoall(Schedule& schedule, const Layout& out, const Layout& in) {
   if (out.is_in_place()) return coll::alltoall(schedule, out, in);
   if (in.has_one_length() && in[0].is_empty()) return;
+  if (!in.has_one_length() && !stays_in_shared_memory(schedule.comm()))
+    return tallied_alltoall(schedule, out, in);
   const PackedBlocks outgoing(schedule, out);
   const PackedBlocks incoming(schedule, in);
   outgoing.pack();
