@@ -17,7 +17,7 @@ else()
 endif()
 # Some of MPI's calls pass through this library even after MPI_Finalize has closed the components.
 target_link_options(orrery-mpi PRIVATE LINKER:-z,nodelete)
-target_link_libraries(orrery-mpi PRIVATE orrery_base open_mpi_build absl::inlined_vector absl::function_ref)
+target_link_libraries(orrery-mpi PRIVATE orrery_base orrery_collective open_mpi_build absl::inlined_vector absl::function_ref)
 # A package's headers keep their old dates, so only this recompiles everything after an upgrade.
 target_compile_definitions(orrery-mpi PRIVATE ORRERY_OPEN_MPI_BUILD=${open_mpi_digest})
 # Open MPI's headers were configured for a compare-and-swap of 16 bytes.

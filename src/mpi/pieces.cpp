@@ -1,5 +1,8 @@
 #include "mpi/pieces.hpp"
 
+// This needs the configuration that the header above has brought in.
+#include <opal/datatype/opal_datatype_internal.h>
+
 #include <algorithm>
 #include <cstring>
 #include <span>
@@ -7,6 +10,20 @@
 #include "base/invariant.hpp"
 
 namespace orrery::mpi {
+
+std::optional<Row> Row::of(std::size_t count, ompi_datatype_t* type) {
+  const opal_datatype_t& shape = type->super;
+  if (ompi_datatype_is_contiguous_memory_layout(type, static_cast<std::int32_t>(count)))
+    return Row{{shape.true_lb, count * shape.size}, 1, 0};
+  if (shape.opt_desc.used != 1) return std::nullopt;
+  const ddt_elem_desc& run = shape.opt_desc.desc->elem;
+  const std::ptrdiff_t extent = shape.ub - shape.lb;
+  const Piece first{run.disp, shape.size / run.count};
+  if (run.count == 1) return Row{first, count, extent};
+  if (count > 1 && static_cast<std::ptrdiff_t>(run.count) * run.extent != extent)
+    return std::nullopt;
+  return Row{first, count * run.count, run.extent};
+}
 
 void Cursor::Release::operator()(opal_convertor_t* walker) const {
   OBJ_RELEASE(walker);
@@ -16,13 +33,13 @@ Cursor::Cursor(std::size_t count, ompi_datatype_t* type, std::size_t length, std
     : count_(count), type_(type), length_(length), shift_(shift) {
   if (length == 0) return;
   unlisted_ = length;
-  if (ompi_datatype_is_contiguous_memory_layout(type, static_cast<std::int32_t>(count))) {
-    list(type->super.true_lb, length);
-    return;
+  if (const std::optional<Row> row = Row::of(count, type)) {
+    row_ = *row;
+  } else {
+    walker_.reset(OBJ_NEW(opal_convertor_t));
+    opal_convertor_copy_and_prepare_for_send(ompi_mpi_local_convertor, &type->super, count, nullptr,
+                                             0, walker_.get());
   }
-  walker_.reset(OBJ_NEW(opal_convertor_t));
-  opal_convertor_copy_and_prepare_for_send(ompi_mpi_local_convertor, &type->super, count, nullptr,
-                                           0, walker_.get());
   list_more();
   has_few_pieces_ = unlisted_ == 0;
 }
@@ -37,6 +54,9 @@ void Cursor::list(std::uintptr_t at, std::size_t length) {
 void Cursor::list_more() {
   listed_.erase(listed_.begin(), listed_.end());
   next_ = 0;
+  listed_.reserve(std::min(row_.count, few_pieces));
+  for (; !walker_ && unlisted_ > 0 && listed_.size() < few_pieces; row_.first.at += row_.stride)
+    list(row_.first.at, row_.first.length);
   while (unlisted_ > 0 && listed_.size() < few_pieces) {
     iovec parts[64];
     std::uint32_t used = std::min(std::size(parts), few_pieces - listed_.size());

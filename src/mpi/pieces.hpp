@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "mpi/open_mpi.hpp"
@@ -19,6 +20,19 @@ struct Piece {
   std::size_t length;
 };
 using Pieces = absl::InlinedVector<Piece, 1>;
+
+/// Pieces of one length, evenly spaced.
+struct Row {
+  Piece first;
+  std::size_t count;
+  std::ptrdiff_t stride;
+
+  /// Nothing unless so many items are one, by Open MPI's description of their type.
+  static std::optional<Row> of(std::size_t count, ompi_datatype_t* type);
+  [[nodiscard]] std::ptrdiff_t offset_of(std::size_t index) const {
+    return first.at + static_cast<std::ptrdiff_t>(index) * stride;
+  }
+};
 
 /// Hands out the pieces of a buffer in the order of its type's map. It lists only a few at a time,
 /// as the whole list can be many times as large as the data.
@@ -69,6 +83,8 @@ class Cursor {
   Pieces listed_;
   std::size_t next_ = 0;
   std::size_t unlisted_ = 0;  ///< In bytes.
+  // One of these has what is unlisted.
+  Row row_{};
   std::unique_ptr<opal_convertor_t, Release> walker_;
 };
 

@@ -10,44 +10,10 @@
 #include "mpi/coll/packing.hpp"
 #include "mpi/coll/reductions.hpp"
 #include "mpi/op/arithmetic.hpp"
-#include "mpi/op/kernels.hpp"
 #include "mpi/op/operators.h"
 
 namespace orrery::mpi::coll::native {
 namespace {
-
-const std::pair<MPI_Op, Reduction> reductions[]{
-    {MPI_SUM, Reduction::sum},         {MPI_MAX, Reduction::maximum},
-    {MPI_MIN, Reduction::minimum},     {MPI_PROD, Reduction::product},
-    {MPI_BOR, Reduction::bitwise_or},  {MPI_BAND, Reduction::bitwise_and},
-    {MPI_BXOR, Reduction::bitwise_xor}};
-
-/// Open MPI makes the predefined datatypes of every language from these.
-const std::pair<const opal_datatype_t&, Element> elements[]{
-    {opal_datatype_float8, Element::float64},
-    {opal_datatype_int4, Element::int32},
-    {opal_datatype_float4, Element::float32},
-    {opal_datatype_int8, Element::int64},
-    {opal_datatype_uint4, Element::uint32},
-    {opal_datatype_uint8, Element::uint64},
-    {opal_datatype_double_complex, Element::complex128},
-    {opal_datatype_float_complex, Element::complex64},
-    {opal_datatype_int1, Element::int8},
-    {opal_datatype_uint1, Element::uint8},
-    {opal_datatype_int2, Element::int16},
-    {opal_datatype_uint2, Element::uint16}};
-
-std::optional<Operator> find_built_in(MPI_Op op, MPI_Datatype type) {
-  const auto* reduction = std::ranges::find(reductions, op, [](auto pair) { return pair.first; });
-  if (reduction == std::end(reductions) || op::find_kernel(op, type)) return std::nullopt;
-  // Open MPI makes this from a signed type, but its operators take it for unsigned.
-  if (type == MPI_CHARACTER) return std::nullopt;
-  for (const auto& [basic, element] : elements) {
-    if (basic.bdt_used == type->super.bdt_used && basic.size == type->super.size)
-      return Operator(element, reduction->second);
-  }
-  return std::nullopt;
-}
 
 /// Every predefined operator commutes. `state` is no address, but the bytes of an `Arithmetic`.
 void apply_arithmetic(const void* lower, const void* upper, void* result, std::size_t count,
@@ -65,7 +31,7 @@ void apply_arithmetic(const void* lower, const void* upper, void* result, std::s
 
 /// Open MPI has checked that the operator is defined on the type. If not, Orrery refuses the call.
 Operator operator_for(MPI_Op op, MPI_Datatype type) {
-  if (const auto built_in = find_built_in(op, type)) return *built_in;
+  if (const auto built_in = op::find_built_in(op, type)) return *built_in;
   const op::Arithmetic arithmetic = op::Arithmetic::of(op, type).value_or(op::Arithmetic{});
   void* state = nullptr;
   static_assert(sizeof(arithmetic) <= sizeof(state));

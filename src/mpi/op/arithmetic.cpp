@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 
+#include "core/collective/reducer.hpp"
 #include "mpi/op/kernels.hpp"
 #include "mpi/op/operators.h"
 
@@ -14,6 +15,29 @@ const std::array<MPI_Op, 12> operators{MPI_MAX,  MPI_MIN,  MPI_SUM,    MPI_PROD,
                                        MPI_LAND, MPI_BAND, MPI_LOR,    MPI_BOR,
                                        MPI_LXOR, MPI_BXOR, MPI_MAXLOC, MPI_MINLOC};
 
+const std::pair<MPI_Op, Reduction> reductions[]{
+    {MPI_SUM, Reduction::sum},         {MPI_MAX, Reduction::maximum},
+    {MPI_MIN, Reduction::minimum},     {MPI_PROD, Reduction::product},
+    {MPI_BOR, Reduction::bitwise_or},  {MPI_BAND, Reduction::bitwise_and},
+    {MPI_BXOR, Reduction::bitwise_xor}};
+
+/// Open MPI makes the predefined datatypes of every language from these.
+const std::pair<const opal_datatype_t&, Element> basic_elements[]{
+    {opal_datatype_float8, Element::float64},
+    {opal_datatype_int4, Element::int32},
+    {opal_datatype_float4, Element::float32},
+    {opal_datatype_int8, Element::int64},
+    {opal_datatype_uint4, Element::uint32},
+    {opal_datatype_uint8, Element::uint64},
+    {opal_datatype_double_complex, Element::complex128},
+    {opal_datatype_float_complex, Element::complex64},
+    {opal_datatype_int1, Element::int8},
+    {opal_datatype_uint1, Element::uint8},
+    {opal_datatype_int2, Element::int16},
+    {opal_datatype_uint2, Element::uint16}};
+
+/// This function is one of those of Orrery's collectives, which use the processor's vectors.
+constexpr int built_in = 127;
 /// The functions from this one on are Orrery's kernels, in the order of `Number`.
 constexpr int first_kernel = 128;
 
@@ -44,10 +68,30 @@ void pack(const Arithmetic& shape, const std::vector<char>& elements, char* pack
 
 }  // namespace
 
+std::optional<Operator> find_built_in(MPI_Op op, MPI_Datatype type) {
+  const auto* reduction = std::ranges::find(reductions, op, [](auto pair) { return pair.first; });
+  if (reduction == std::end(reductions) || find_kernel(op, type)) return std::nullopt;
+  // Open MPI makes this from a signed type, but its operators take it for unsigned.
+  if (type == MPI_CHARACTER) return std::nullopt;
+  for (const auto& [basic, element] : basic_elements) {
+    if (basic.bdt_used == type->super.bdt_used && basic.size == type->super.size)
+      return Operator(element, reduction->second);
+  }
+  return std::nullopt;
+}
+
 std::optional<Arithmetic> Arithmetic::of(MPI_Op op, MPI_Datatype type) {
   MPI_Datatype element = ompi_datatype_get_single_predefined_type_from_args(type);
   const auto* listed = std::ranges::find(operators, op);
   if (element == nullptr || listed == operators.end()) return std::nullopt;
+  if (const auto known = find_built_in(op, element); known && collective::Reducer::of(*known)) {
+    const auto size = static_cast<std::uint8_t>(element->super.size);
+    return Arithmetic{.function = built_in,
+                      .size = size,
+                      .extent = size,
+                      .element = known->element,
+                      .reduction = known->reduction};
+  }
   const std::optional<Number> number = find_kernel(op, element);
   const int function = number ? first_kernel + static_cast<int>(*number)
                               : orrery_find_operator_function(op, element);
@@ -71,9 +115,15 @@ Arithmetic Arithmetic::without_operator(MPI_Datatype type) {
           .extent = static_cast<std::uint8_t>(element->super.ub - element->super.lb)};
 }
 
-void Arithmetic::apply(const char* operands, char* values, std::size_t length) const {
+void Arithmetic::apply(const char* operands, const char* before, char* values,
+                       std::size_t length) const {
   const int count = static_cast<int>(length / size);
   if (count == 0) return;
+  if (function == built_in)
+    return collective::Reducer::of({element, reduction})
+        .value()
+        .function(operands, before, values, count, nullptr);
+  if (before != values) std::memcpy(values, before, length);
   if (function >= first_kernel) {
     const auto number = static_cast<Number>(function - first_kernel);
     return reduce(operators.at(op), number, values, operands, values, count);

@@ -5,8 +5,12 @@
 #include <optional>
 
 #include "mpi/pieces.hpp"
+#include "orrery/collective_types.hpp"
 
 namespace orrery::mpi::op {
+
+/// Nothing unless Orrery has that operator on that predefined type.
+std::optional<Operator> find_built_in(MPI_Op op, MPI_Datatype type);
 
 /// A predefined operator on a predefined element. A pair such as MPI_SHORT_INT has gaps.
 struct Arithmetic {
@@ -16,6 +20,8 @@ struct Arithmetic {
   std::uint8_t extent = 0;
   std::uint8_t first_length = 0;  ///< Of the element's bytes before its gap.
   std::uint8_t rest_at = 0;
+  Element element{};  ///< Like the next, only for an operator that is built in.
+  Reduction reduction{};
 
   /// Nothing if the operator isn't defined on the type's elements, or they aren't all alike.
   static std::optional<Arithmetic> of(MPI_Op op, MPI_Datatype type);
@@ -24,7 +30,11 @@ struct Arithmetic {
 
   /// Combines packed elements into `values`. It touches nothing of Open MPI's that changes, so any
   /// thread may call it.
-  void apply(const char* operands, char* values, std::size_t length) const;
+  void apply(const char* operands, char* values, std::size_t length) const {
+    apply(operands, values, values, length);
+  }
+  /// The same, with what the values are `before` in another place.
+  void apply(const char* operands, const char* before, char* values, std::size_t length) const;
 };
 
 }  // namespace orrery::mpi::op

@@ -24,6 +24,16 @@ Effect effect_of(const Access& access) {
   return access.op == MPI_REPLACE ? Effect::replace : Effect::combine;
 }
 
+/// An accumulate never traps at its target.
+femode_t modes_without_traps() {
+  const int traps = ::fegetexcept();
+  femode_t modes;
+  if (traps != 0) ::fedisableexcept(traps);
+  ::fegetmode(&modes);
+  if (traps != 0) ::feenableexcept(traps);
+  return modes;
+}
+
 /// The first `length` bytes of a place, relative to the window's base. Nothing if they lie outside.
 std::optional<Cursor> locate(const Place& place, std::size_t length, const Member& target,
                              bool dynamic) {
@@ -63,29 +73,40 @@ class Walk {
 
 }  // namespace
 
+std::optional<Record> Access::form() const {
+  Record form{
+      .effect = effect_of(*this), .fetches = result.has_value(), .answered = request != nullptr};
+  if (form.effect == Effect::combine && operand.length() > 0) {
+    const auto arithmetic = op::Arithmetic::of(op, target.type);
+    if (!arithmetic) return std::nullopt;
+    form.arithmetic = *arithmetic;
+  } else if (is_atomic) {
+    form.arithmetic = op::Arithmetic::without_operator(target.type);
+  }
+  return form;
+}
+
+bool Access::has_one_element() const {
+  const auto is_alike = [&](const Buffer& each) {
+    return each.count == 1 && each.type == target.type;
+  };
+  return is_atomic && target.count == 1 && ompi_datatype_is_predefined(target.type) &&
+         (op == MPI_NO_OP || is_alike(operand)) && (!result || is_alike(*result));
+}
+
 /// As with a message, what is moved may be shorter than the buffer that it goes to.
 tl::expected<Transfer, int> Transfer::plan(const Access& access, const Member& target,
                                            bool dynamic) {
   Transfer transfer(access);
-  Record& form = transfer.form_;
-  form.effect = effect_of(access);
-  form.fetches = access.result.has_value();
-  form.answered = access.request != nullptr;
-
   const std::size_t room = access.target.count * access.target.type->super.size;
-  transfer.operand_left_ = form.effect == Effect::none ? 0 : access.operand.length();
-  transfer.length_left_ = form.fetches ? room : transfer.operand_left_;
-  if (transfer.operand_left_ > room || (form.fetches && room > access.result->length())) {
+  transfer.operand_left_ = effect_of(access) == Effect::none ? 0 : access.operand.length();
+  transfer.length_left_ = access.result ? room : transfer.operand_left_;
+  if (transfer.operand_left_ > room || (access.result && room > access.result->length())) {
     return tl::unexpected(MPI_ERR_TRUNCATE);
   }
-  if (form.effect == Effect::combine && transfer.operand_left_ > 0) {
-    const auto arithmetic = op::Arithmetic::of(access.op, access.target.type);
-    if (!arithmetic) return tl::unexpected(MPI_ERR_OP);
-    form.arithmetic = *arithmetic;
-    ::fegetmode(&form.modes);
-  } else if (access.is_atomic) {
-    form.arithmetic = op::Arithmetic::without_operator(access.target.type);
-  }
+  const std::optional<Record> found = access.form();
+  if (!found) return tl::unexpected(MPI_ERR_OP);
+  const Record& form = transfer.form_ = *found;
   if (form.effect == Effect::swap && room > granule) return tl::unexpected(MPI_ERR_TYPE);
 
   auto pieces = locate(access.target, transfer.length_left_, target, dynamic);
@@ -167,6 +188,7 @@ bool Transfer::issue_next(Origin& origin, bool through_ring) {
   const Pieces operand = operand_.take(operand_length);
 
   Record record = form_;
+  if (record.effect == Effect::combine) record.modes = modes_without_traps();
   if (operand_length == 0) record.effect = Effect::none;
   record.piece_count = pieces.size();
   record.payload_length = access_.expected ? 2 * operand_length : operand_length;

@@ -32,6 +32,11 @@ struct Access {
   std::optional<Buffer> expected;  ///< For a compare-and-swap.
   bool is_atomic = true;           ///< All are but puts and gets.
   WindowRequest* request = nullptr;
+
+  /// What its records have in common. Nothing if the operator isn't defined on the elements.
+  [[nodiscard]] std::optional<Record> form() const;
+  /// Whether it is an atomic on one element, which has the same predefined type in each buffer.
+  [[nodiscard]] bool has_one_element() const;
 };
 
 /// An access on its way out. No record ends inside an element, so each element changes atomically.

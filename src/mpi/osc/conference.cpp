@@ -4,9 +4,10 @@
 #include <bit>
 #include <list>
 
+#include "mpi/coll/native.hpp"
 #include "mpi/coll/supervisor.hpp"
 #include "mpi/osc/roster.hpp"
-#include "mpi/pml/waiter.hpp"
+#include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::osc {
 namespace {
@@ -132,8 +133,8 @@ class Conference::Trade {
 };
 
 bool Conference::await(MPI_Request request) const {
-  for (pml::Waiter waiter; !has_ended(request);) {
-    pml::Messenger::instance != nullptr ? waiter.wait_for(request) : void(opal_progress());
+  while (!has_ended(request)) {
+    opal_progress();
     if (!has_ended(request) && (has_lost_one() || coll::Supervisor::is_broken(comm_))) return false;
   }
   return true;
@@ -141,6 +142,12 @@ bool Conference::await(MPI_Request request) const {
 
 int Conference::gather(ConstBytes own, Bytes all) const {
   const int size = ompi_comm_size(comm_);
+  if (pml::Messenger::instance != nullptr && size > 1) {
+    coll::Schedule schedule(comm_, coll::Mode::blocking);
+    coll::native::allgather(schedule, {own.data(), own.size(), MPI_BYTE},
+                            {all.data(), static_cast<int>(own.size()), MPI_BYTE});
+    return schedule.finish();
+  }
   Trade trade(*this, own);
   if (size <= most_that_trade_directly) {
     for (int distance = 1; distance < size; ++distance) trade.start(distance, 1);
@@ -164,6 +171,13 @@ int Conference::broadcast(Bytes value) const {
 int Conference::agree(int own_error) const {
   // Open MPI's own codes are negative.
   const int own = own_error < 0 ? MPI_ERR_OTHER : own_error;
+  if (pml::Messenger::instance != nullptr && members_.size() > 1) {
+    coll::Schedule schedule(comm_, coll::Mode::blocking);
+    int worst = MPI_SUCCESS;
+    coll::native::allreduce(schedule, &own, &worst, 1, MPI_INT, MPI_MAX);
+    const int error = schedule.finish();
+    return error != MPI_SUCCESS ? error : worst;
+  }
   std::vector<int> all(members_.size());
   if (const int error = gather(std::span(&own, 1), std::span(all))) return error;
   return std::ranges::max(all);

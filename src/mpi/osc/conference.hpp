@@ -1,10 +1,11 @@
 // The collectives with which the members of a communicator make a window.
 //
-// On Open MPI's own transports those wait for ever for a lost member. So they are nonblocking, and
-// are abandoned once the exchange or the lookout has lost one. Every member starts all of them in
-// any case, so that one which has seen no loss finds the others' parts, and their error.
+// Over Orrery they are Orrery's. On Open MPI's own transports, its collectives wait for ever for a
+// lost member. So there they are nonblocking, and are abandoned once the exchange or the lookout
+// has lost one. Every member starts all of them in any case, so that one which has seen no loss
+// finds the others' parts, and their error.
 //
-// They are made of plain messages, which can be abandoned after a loss, and which keep out of the
+// Those are made of plain messages, which can be abandoned after a loss, and which keep out of the
 // order in which Open MPI matches its own nonblocking collectives.
 #pragma once
 
@@ -34,8 +35,6 @@ class Conference {
   [[nodiscard]] int enter() const;
   /// Waits until the agent can reach every member, and fails if one is lost first.
   [[nodiscard]] int await_returns() const;
-
-  // These leave their results alone if they fail.
 
   int gather(ConstBytes own, Bytes all) const;
   /// From rank 0.

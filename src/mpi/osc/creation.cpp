@@ -178,8 +178,6 @@ int open_window(Service& service, const std::vector<Card>& cards, const Conferen
     service.recognize(peer, conference.members()[members.size()]);
     members.push_back({peer, card.window, card.size, card.unit, card.key});
   }
-  for (const auto& each : neighbours.all())
-    service.exchange().use_inbox(members[each->rank].peer, each->beacon.inbox());
   module.window.emplace(
       service,
       Roster(service.exchange(), std::move(members), conference.own_rank(), std::move(neighbours)),
@@ -210,6 +208,7 @@ tl::expected<std::unique_ptr<Module>, int> create_module(Service* service, Looko
     if (module->window) module->window->close(false);
     return tl::unexpected(error);
   }
+  module->window->use_rings();
   return module;
 }
 

@@ -29,6 +29,13 @@ int perform(Access access, MPI_Win handle, MPI_Request* request = nullptr) {
   return error;
 }
 
+/// Programs poll with such requests too.
+int end_at_once(MPI_Win handle, MPI_Request* request) {
+  if (request == nullptr) return MPI_SUCCESS;
+  *request = &ompi_request_empty;
+  return of(handle).flush(MPI_PROC_NULL);
+}
+
 int accumulate(const void* operand, int operand_count, MPI_Datatype operand_type, int rank,
                std::ptrdiff_t displacement, int count, MPI_Datatype type, MPI_Op op, MPI_Win handle,
                MPI_Request* request) {
@@ -39,9 +46,9 @@ int accumulate(const void* operand, int operand_count, MPI_Datatype operand_type
 int put(const void* data, int data_count, MPI_Datatype data_type, int rank,
         std::ptrdiff_t displacement, int count, MPI_Datatype type, MPI_Win handle,
         MPI_Request* request) {
-  if (request == nullptr && data_type == type && data_count == count &&
+  if (data_type == type && data_count == count &&
       of(handle).try_to_copy({rank, displacement, count, type}, const_cast<void*>(data), false)) {
-    return MPI_SUCCESS;
+    return end_at_once(handle, request);
   }
   return perform({.target = {rank, displacement, count, type},
                   .op = MPI_REPLACE,
@@ -64,9 +71,9 @@ int get_accumulate(const void* operand, int operand_count, MPI_Datatype operand_
 int get(void* result, int result_count, MPI_Datatype result_type, int rank,
         std::ptrdiff_t displacement, int count, MPI_Datatype type, MPI_Win handle,
         MPI_Request* request) {
-  if (request == nullptr && result_type == type && result_count == count &&
+  if (result_type == type && result_count == count &&
       of(handle).try_to_copy({rank, displacement, count, type}, result, true)) {
-    return MPI_SUCCESS;
+    return end_at_once(handle, request);
   }
   return perform({.target = {rank, displacement, count, type},
                   .result = Buffer{result, result_count, result_type},

@@ -26,10 +26,10 @@ int Window::unlock(int rank) {
   Lock held = service_.lock();
   await_transfers(held, rank);
   if (locks_all_ || !locks_.contains(rank)) return MPI_ERR_RMA_SYNC;
-  const HeldLock lock = locks_.extract(rank).mapped();
-  if (!lock.claim) release(rank, lock);
+  const bool is_claim = locks_[rank].claim.has_value();
+  if (!is_claim) release(rank);
   const int error = end_epoch(held, std::array{origin_.mark(rank)});
-  if (lock.claim) release_claim(rank, *lock.claim);
+  if (is_claim) release(rank);
   return error;
 }
 
@@ -98,13 +98,6 @@ bool Window::try_to_claim(Lock& held, int rank, Mode mode) {
   return false;
 }
 
-/// If either has lost the other, the changes may be half made, which the claim must show.
-void Window::release_claim(int rank, Mode mode) {
-  if (!is_within_reach(rank) || !neighbours_.lock_of(*neighbours_.find(rank)).release(mode)) return;
-  roster_.tell(rank, {.kind = Kind::nudge});
-  service_.exchange().dispatch();
-}
-
 void Window::ask_for_lock(int rank, Mode mode, std::uint16_t attempt) {
   locks_[rank] = {};
   roster_.tell(rank,
@@ -123,24 +116,40 @@ Verdict Window::await_verdict(Lock& held, int rank, bool needs_all) {
 }
 
 /// This also withdraws a request that has no verdict yet. If one is on its way, it comes before the
-/// answer.
-void Window::release(int rank, const HeldLock& lock) {
+/// answer. A claim must last until the records under it have been answered. It stays for good if
+/// either end has lost the other, as its changes may be half made.
+void Window::release(int rank) {
   opal_atomic_mb();
-  if (lock.asked && lock.verdict.value_or(Verdict::granted) == Verdict::granted)
-    origin_.issue(rank, {.kind = Kind::unlock, .answered = true});
+  const auto entry = locks_.extract(rank);
+  if (!entry) return;
+  const auto [asked, verdict, claim] = entry.mapped();
+  if (!claim) {
+    if (asked && verdict.value_or(Verdict::granted) == Verdict::granted)
+      origin_.issue(rank, {.kind = Kind::unlock, .answered = true});
+  } else if (is_within_reach(rank) &&
+             neighbours_.lock_of(*neighbours_.find(rank)).release(*claim)) {
+    roster_.tell(rank, {.kind = Kind::nudge});
+    service_.exchange().dispatch();
+  }
 }
 
-/// A claim lasts until the records under it have been answered.
+/// A silent target must not keep the locks of the others held.
 int Window::release_all(Lock& held) {
   for (int rank = 0; rank < roster_.size(); ++rank) await_transfers(held, rank);
-  const std::map<int, HeldLock> locks = std::exchange(locks_, {});
-  for (const auto& [rank, lock] : locks) {
-    if (!lock.claim) release(rank, lock);
+  std::vector<Mark> claims;
+  for (auto next = locks_.begin(); next != locks_.end();) {
+    const auto [rank, lock] = *next++;
+    lock.claim&& origin_.has_records(rank) ? claims.push_back(origin_.mark(rank)) : release(rank);
   }
-  const int error = end_epoch(held, origin_.mark_all());
-  for (const auto& [rank, lock] : locks) {
-    if (lock.claim) release_claim(rank, *lock.claim);
+  const std::vector<Mark> marks = origin_.mark_all();
+  while (!claims.empty()) {
+    const auto is_answered = [&](Mark mark) { return origin_.has_reached(mark); };
+    service_.await(held, [&] { return std::ranges::any_of(claims, is_answered); });
+    const auto answered = std::ranges::find_if(claims, is_answered);
+    release(answered->target);
+    claims.erase(answered);
   }
+  const int error = end_epoch(held, marks);
   origin_.failed_stores.clear();
   return error;
 }

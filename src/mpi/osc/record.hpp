@@ -59,7 +59,7 @@ struct Record {
   std::int32_t sender = 0;    ///< Its rank in the window.
   WindowNumber window = 0;
   WindowNumber senders_window = 0;
-  femode_t modes{};  ///< The origin's floating-point modes, if it combines.
+  femode_t modes{};  ///< The origin's floating-point modes, without traps, if it combines.
 
   [[nodiscard]] std::size_t pieces_length() const { return piece_count * sizeof(Piece); }
   [[nodiscard]] std::size_t body_length() const { return pieces_length() + payload_length; }

@@ -23,6 +23,21 @@ struct Member {
     const auto at = static_cast<std::size_t>(piece.at);
     return at <= size && piece.length <= size - at;
   }
+  /// The offset of that displacement, if the row has bytes from there, and all lie within the part.
+  [[nodiscard]] std::optional<std::size_t> locate(std::ptrdiff_t displacement,
+                                                  const Row& row) const {
+    std::size_t at = 0;
+    std::ptrdiff_t span = 0;
+    if (row.count == 0 || row.first.length == 0 ||
+        __builtin_mul_overflow(displacement, unit, &at) || at > size ||
+        __builtin_mul_overflow(row.count - 1, row.stride, &span))
+      return std::nullopt;
+    const std::size_t first = at + row.first.at;
+    const auto fits = [&](std::size_t start) {
+      return contains({static_cast<std::ptrdiff_t>(start), row.first.length});
+    };
+    return fits(first) && fits(first + span) ? std::optional(at) : std::nullopt;
+  }
 };
 
 /// The first loss that a member has seen or heard of. Both are ranks in the window.

@@ -23,7 +23,7 @@ constexpr auto longest_wait = 20ms;
 /// agent's reads and writes, so its naps grow while those are all the traffic that there is.
 constexpr Timeout shortest_nap = 1ms;
 constexpr Timeout longest_nap = 16ms;
-constexpr int most_steps_skipped = 16;
+constexpr int most_steps_skipped = 64;
 /// The thread runs Open MPI's code for datatypes, which expects a stack of the usual size.
 constexpr std::size_t stack_bytes = 8 * mebibyte;
 

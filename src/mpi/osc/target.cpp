@@ -14,21 +14,23 @@ std::uintptr_t end_of_page(std::uintptr_t address) {
   return (address + page_length - 1) / page_length * page_length;
 }
 
-/// An accumulate rounds as its origin does, whichever thread works it out. It never traps there.
+/// An accumulate rounds as its origin does, whichever thread works it out. It raises no flag there.
 class OriginsModes {
  public:
   explicit OriginsModes(const femode_t& modes) {
-    ::fegetenv(&own_);
-    ::feclearexcept(FE_ALL_EXCEPT);
+    ::fegetmode(&own_);
     ::fesetmode(&modes);
-    ::fedisableexcept(FE_ALL_EXCEPT);
   }
   OriginsModes(const OriginsModes&) = delete;
   OriginsModes& operator=(const OriginsModes&) = delete;
-  ~OriginsModes() { ::fesetenv(&own_); }
+  ~OriginsModes() {
+    if (const int raised = ::fetestexcept(FE_ALL_EXCEPT) & ~own_flags_) ::feclearexcept(raised);
+    ::fesetmode(&own_);
+  }
 
  private:
-  fenv_t own_{};
+  femode_t own_{};
+  int own_flags_ = ::fetestexcept(FE_ALL_EXCEPT);
 };
 
 }  // namespace

@@ -91,10 +91,13 @@ std::size_t store_cells(const Update& update, const Record& form, const Accumula
   for (std::size_t done = 0; done < cells.size(); done += copies.size()) {
     const std::size_t count = std::min(cells.size() - done, copies.size());
     const Overlap overlap(update, &cells[done], count);
-    std::memcpy(copies.data(), &cells[done], overlap.length);
+    const auto* before = reinterpret_cast<const char*>(&cells[done]);
+    const char* operand = update.operand + overlap.in_update;
     if (update.result != nullptr)
-      std::memcpy(update.result + overlap.in_update, copies.data(), overlap.length);
-    work_out(update, form, overlap, copies.data());
+      std::memcpy(update.result + overlap.in_update, before, overlap.length);
+    char* after = overlap.within(copies.data());
+    form.effect == Effect::combine ? form.arithmetic.apply(operand, before, after, overlap.length)
+                                   : void(std::memcpy(after, operand, overlap.length));
     const std::size_t stored = lock.store(&cells[done], std::span(copies).first(count));
     if (stored < count) return done + stored;
   }
@@ -110,7 +113,8 @@ std::size_t Update::make(const Record& form, AccumulateLock lock, bool is_owner)
                         (skipped + length + sizeof(Cell) - 1) / sizeof(Cell));
   const std::size_t end_of_whole = (skipped + length) / sizeof(Cell);
   for (std::size_t done = 0; done < cells.size();) {
-    const bool is_long = operand != nullptr && done + shortest_stretch <= end_of_whole;
+    const bool is_long =
+        operand != nullptr && expected == nullptr && done + shortest_stretch <= end_of_whole;
     const bool begins_within_cell = done == 0 && skipped != 0;
     if (is_long && !begins_within_cell && lock.try_lock()) {
       const auto stretch = cells.subspan(done, std::min(end_of_whole - done, longest_stretch));

@@ -35,6 +35,12 @@ Window::Window(Service& service, Roster roster, std::optional<Region>& region, v
   }
 }
 
+void Window::use_rings() {
+  const Lock held = service_.lock();
+  for (const auto& each : neighbours_.all())
+    service_.exchange().use_inbox(roster_[each->rank].peer, each->beacon.inbox());
+}
+
 int Window::attach(const void* start, std::size_t length) {
   if (flavor_ != MPI_WIN_FLAVOR_DYNAMIC) return MPI_ERR_RMA_FLAVOR;
   const Lock held = service_.lock();
@@ -58,102 +64,6 @@ bool Window::is_checked() const {
 bool Window::has_epoch_with(int rank) const {
   return locks_all_ || locks_.contains(rank) ||
          (targets_ && std::ranges::binary_search(*targets_, rank));
-}
-
-/// An access stays behind the records before it.
-bool Window::try_in_place(Lock& held, int rank, const auto& make) {
-  const Neighbour* target = neighbours_.find(rank);
-  if (!is_within_reach(rank) || target->base == nullptr || origin_.has_records(rank)) return false;
-  Gate& gate = neighbours_.gate_to(*target);
-  Gate::Lane* lane = gate.enter();
-  if (lane == nullptr) return false;
-  held.unlock();
-  const bool is_made = make(*target);
-  Gate::leave(*lane);
-  if (is_made && gate.is_open() && target->beacon.is_lit()) return true;
-  held.lock();
-  if (gate.is_open()) return false;
-  if (!roster_[rank].lost) shut_out(roster_[rank].peer, Cause::peer_returned);
-  lose(rank, "it has given this rank up");
-  return false;
-}
-
-bool Window::try_to_copy(const Place& target, void* buffer, bool reads) {
-  const Neighbour* neighbour = neighbours_.find(target.rank);
-  if (neighbour == nullptr || neighbour->base == nullptr ||
-      !ompi_datatype_is_contiguous_memory_layout(target.type, target.count)) {
-    return false;
-  }
-  const Member& member = roster_[target.rank];
-  const std::size_t length = target.count * target.type->super.size;
-  std::size_t at = 0;
-  if (__builtin_mul_overflow(target.displacement, member.unit, &at) || at > member.size ||
-      length > member.size - at || length == 0 || target.type->super.true_lb != 0) {
-    return false;
-  }
-  Lock held = service_.lock();
-  if (targets_ && reads) {
-    if (warners_.contains(target.rank)) return false;
-    has_read_[target.rank] = true;
-  }
-  return try_in_place(held, target.rank, [&](const Neighbour& owner) {
-    char* place = owner.base + at;
-    if (!reads) return neighbours_.gate_to(owner).copy(place, static_cast<char*>(buffer), length);
-    std::memmove(buffer, place, length);
-    return true;
-  });
-}
-
-const Outlet* Window::await_room(Lock& held, int rank) {
-  if (!origin_.has_room(rank)) service_.await(held, [&] { return origin_.has_room(rank); });
-  Outlet* ring = roster_.outlet_to(rank);
-  if (ring == nullptr) return nullptr;
-  const auto has_room = [&] { return ring->has_room(Exchange::longest_parcel); };
-  ring->is_stalled = !has_room() && (ring->is_stalled || !service_.poll(held, has_room));
-  return ring;
-}
-
-/// Unless this fails, the request will be completed.
-int Window::access(const Access& access) {
-  const int rank = access.target.rank;
-  auto transfer = Transfer::plan(access, roster_[rank], flavor_ == MPI_WIN_FLAVOR_DYNAMIC);
-  if (!transfer) return transfer.error();
-  Lock held = service_.lock();
-  if (!has_epoch_with(rank)) {
-    if (is_checked() && !fenced_) return MPI_ERR_RMA_SYNC;
-    // Only a fence, which fails anyway, would take the error away. It would spoil later epochs.
-    if (roster_[rank].lost) return outcome(error_of_loss);
-  }
-  const bool reads_exposure = targets_ && access.result && access.result->length() > 0;
-  if (reads_exposure) {
-    has_read_[rank] = true;
-    transfer->mark_as_exposed();
-  }
-  const auto needs_records = [&] { return reads_exposure && warners_.contains(rank); };
-  const Neighbour* neighbour = neighbours_.find(rank);
-  if (neighbour != nullptr && !needs_records() && transfer->can_be_in_place(neighbour->base) &&
-      try_in_place(held, rank, [&](const Neighbour& owner) {
-        return transfer->make_in_place(owner.base, neighbours_.accumulate_lock_of(owner));
-      })) {
-    if (access.request == nullptr) return MPI_SUCCESS;
-    access.request->complete();
-    held.lock();
-    service_.step_at_times(held);
-    return MPI_SUCCESS;
-  }
-  // If a ring stalls, the rest can be a transfer, unless one request would have to cover both.
-  for (bool may_transfer = true;; may_transfer = access.request == nullptr) {
-    const Outlet* ring = await_room(held, rank);
-    may_transfer &= !transfer->has_begun() || (ring != nullptr && ring->is_stalled);
-    if (may_transfer && !needs_records() && transfer->try_directly(origin_)) {
-      service_.watch_transfers(roster_[roster_.own_rank()].window);
-      break;
-    }
-    if (!transfer->issue_next(origin_, ring != nullptr && !ring->is_stalled)) break;
-  }
-  if (access.request == nullptr) return outcome(roster_[rank].lost ? error_of_loss : MPI_SUCCESS);
-  service_.exchange().dispatch();
-  return MPI_SUCCESS;
 }
 
 /// The lock orders this thread's loads and stores with those of the thread that serves, and the

@@ -23,15 +23,20 @@ class Window {
   Window(const Window&) = delete;
   Window& operator=(const Window&) = delete;
 
+  /// Only once all members have the window, and so know each other.
+  void use_rings();
+
   int attach(const void* start, std::size_t length);
   int detach(const void* start);
-  int access(const Access& access);
-  /// The short way for the usual put or get to a neighbour, which has the same datatype at both
-  /// ends and no gap. If this returns false, `access` is still to be called.
-  bool try_to_copy(const Place& target, void* buffer, bool reads);
   static int sync();
   int flush(int rank);
   int flush_all();
+
+  // These are in window_accesses.cpp.
+  int access(const Access& access);
+  /// The short way for the usual put or get to a neighbour, which has the same datatype at both
+  /// ends, and evenly spaced pieces. If this returns false, `access` is still to be called.
+  bool try_to_copy(const Place& target, void* buffer, bool reads);
 
   // These are in active_target.cpp. Ranks are the window's.
   int fence(int assertions);
@@ -90,6 +95,8 @@ class Window {
   /// lock. Otherwise records may follow: nothing has been changed, unless the target is lost or
   /// dead, or `make` has returned false.
   bool try_in_place(Lock& held, int rank, const auto& make);
+  /// As `try_to_copy`, for the usual atomic on a counter.
+  bool try_to_update(const Access& access);
   /// For the next record of an access. Returns the ring to its target, if there is one.
   const Outlet* await_room(Lock& held, int rank);
   void await_transfers(Lock& held, int rank);
@@ -112,12 +119,11 @@ class Window {
 
   /// Returns whether it has taken the lock without a record.
   bool try_to_claim(Lock& held, int rank, Mode mode);
-  void release_claim(int rank, Mode mode);
   void ask_for_lock(int rank, Mode mode, std::uint16_t attempt = 0);
   Verdict try_to_lock_all(Lock& held, std::uint16_t attempt, std::optional<int>& busy);
   /// If the caller `needs_all` members, the loss of any fails this.
   Verdict await_verdict(Lock& held, int rank, bool needs_all);
-  void release(int rank, const HeldLock& lock);
+  void release(int rank);
   int release_all(Lock& held);
 
   Service& service_;

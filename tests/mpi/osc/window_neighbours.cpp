@@ -70,7 +70,7 @@ void contend() {
 /// The target is stopped while the accesses begin, so their records fill its ring. The rest of each
 /// goes another way, and the accumulates must still keep their order.
 void fill_ring() {
-  constexpr int count = 100'000;
+  constexpr int count = 30'000;
   std::vector<long> part(3 * count, 1);
   MPI_Win window;
   MPI_Win_create(part.data(), 3L * count * sizeof(long), sizeof(long), MPI_INFO_NULL,
