@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <climits>
 
-#include "mpi/coll/exchanges.hpp"
+#include "mpi/coll/block.hpp"
 #include "mpi/coll/inherited.hpp"
-#include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::coll {
 namespace {
@@ -190,17 +189,8 @@ int alltoall_packed(const Block& out, const Block& in, MPI_Comm comm,
   return error;
 }
 
-/// Open MPI would exchange with one member after another, and over Orrery each long block begins
-/// with a round trip through the agents.
-bool goes_at_once(const void* out, MPI_Comm comm) {
-  return pml::Messenger::instance != nullptr && out != MPI_IN_PLACE &&
-         ompi_comm_size(comm) <= most_linked_members;
-}
-
 int alltoall(const void* out, int out_count, MPI_Datatype out_type, void* in, int count,
              MPI_Datatype type, MPI_Comm comm, mca_coll_base_module_t* module) {
-  if (goes_at_once(out, comm))
-    return alltoall_at_once(comm, {out, out_count, out_type}, {in, count, type});
   const Block own(out, out_count, out_type);
   if (out != MPI_IN_PLACE && ompi_comm_size(comm) >= large_communicator &&
       own.bytes() < bruck_limit && own.bytes() == Block(in, count, type).bytes()) {
@@ -214,10 +204,6 @@ int alltoall(const void* out, int out_count, MPI_Datatype out_type, void* in, in
 int alltoallv(const void* out, const int* out_counts, const int* out_displacements,
               MPI_Datatype out_type, void* in, const int* counts, const int* displacements,
               MPI_Datatype type, MPI_Comm comm, mca_coll_base_module_t* module) {
-  if (goes_at_once(out, comm)) {
-    return alltoall_at_once(comm, {out, out_counts, out_displacements, out_type},
-                            {in, counts, displacements, type});
-  }
   const int own_count = out == MPI_IN_PLACE ? 0 : out_counts[comm->c_my_rank];
   const SourceType source(Block(out, own_count, out_type), type);
   return inherited(comm).coll_alltoallv(out, out_counts, out_displacements, source.get(), in,

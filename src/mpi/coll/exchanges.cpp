@@ -225,15 +225,6 @@ void tallied_alltoall(Schedule& schedule, const Layout& out, const Layout& in) {
   schedule.settle_tally(tally_of(schedule.comm(), out, in, true));
 }
 
-int alltoall_at_once(MPI_Comm comm, const Layout& out, const Layout& in) {
-  Schedule schedule(comm, Mode::blocking);
-  const Channel channel = schedule.ordered_channel();
-  for_each_peer(comm, [&](int peer) { schedule.receive_at_most(in[peer], peer, channel); });
-  for_each_peer(comm, [&](int peer) { schedule.send(out[peer], peer, channel); });
-  schedule.copy(out[comm->c_my_rank], in[comm->c_my_rank]);
-  return schedule.finish();
-}
-
 /// Even an empty block is a message. Where the blocks vary, a receiver may offer more than is sent,
 /// as in Open MPI.
 void exchange_with_neighbours(Schedule& schedule, const Layout& out, const Layout& in) {

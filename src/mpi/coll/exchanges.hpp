@@ -19,9 +19,6 @@ void alltoall(Schedule& schedule, const Layout& out, const Layout& in);
 /// Only for a schedule that `can_run`. It sends no empty block, and fails at every member if the
 /// two ends of any block disagree.
 void tallied_alltoall(Schedule& schedule, const Layout& out, const Layout& in);
-/// A blocking one within a group. As in Open MPI, every block is a message, which may be shorter
-/// than its receive.
-int alltoall_at_once(MPI_Comm comm, const Layout& out, const Layout& in);
 void exchange_with_neighbours(Schedule& schedule, const Layout& out, const Layout& in);
 void broadcast(Schedule& schedule, void* buffer, int count, MPI_Datatype type, int root);
 void barrier_between_groups(Schedule& schedule);

@@ -129,10 +129,7 @@ void Schedule::receive(const Block& to, int from, Channel channel) {
 }
 
 void Schedule::receive_at_most(const Block& to, int from, Channel channel) {
-  add({.kind = Step::Kind::receive_at_most,
-       .peer = from,
-       .to = as_message(to),
-       .channel = channel});
+  add({.kind = Step::Kind::receive_at_most, .peer = from, .to = to, .channel = channel});
 }
 
 void Schedule::copy(const Block& from, const Block& to) {
