@@ -1,6 +1,6 @@
 # MPI's synchronous sends, rings and new communicators
 
-**The problem.** A sweep had found these 2 to 14 times slower than on Open MPI's transports. Nothing here was kept.
+**The problem.** A sweep had found these 2 to 14 times slower than on Open MPI's transports. Nothing was kept of the first attempts.
 Figures are us on 32 quiet cores, with a rank on every core that the job has. Each is the median of three alternating runs, on e3149c1e. The two attempts were timed in one build, but on different calls.
 
 ## Offers in the pair ring
@@ -48,3 +48,25 @@ The sweep had sent the same unchanged buffer again and again. That probably favo
 
 None of this holds those back. On e3149c1e, OpenFOAM, GROMACS, Quantum ESPRESSO and LAMMPS took 0.97, 0.96, 0.98 and 0.94 of Open MPI's time at 2x4, and 0.94, 0.85, 0.83 and 0.83 at 3x8.
 The worst round at 2x4 had 1.10 and 1.11 for the last two, and a mean of 1.05. Larkspur's full setting had a ratio of 1.230 (1.210 to 1.235) through MPI, and 1.190 (1.187 to 1.191) natively, over eight steps.
+
+## A second look at communicators and all-to-alls
+
+These are times over Open MPI's on a quiet host, as means of two alternating runs. The changes were timed together.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Communicators with the same members share a group, and the one for collectives enrols nobody | `MPI_Comm_dup` and an allreduce, at 1x8 and 2x4 | 7.4, 2.3 | 4.9, 1.7 |
+| | `MPI_Comm_create_group` at 1x8 | 12 | 4.9 |
+| `MPI_Ialltoallv` sends no empty block, and an allreduce checks the lengths | One neighbour, 8 B to 40 KB, at 2x4 and 4x2 | 6.7, 6.2 | 3.1, 3.9 |
+| An allgather or reduce-scatter whose blocks vary uses the segment | `MPI_Allgatherv` and `MPI_Iallgatherv` at 1x8 | 0.83, 1.2 | 0.65, 0.8 |
+| A window is made with Orrery's collectives | `MPI_Win_create` at 2x4 and 4x2 | 3.7, 2.4 | 2.8, 1.6 |
+| Blocking all-to-alls post all their messages at once | Any layout | | Within a quarter, so it was taken out again |
+
+The guess that enrolments were most of a duplicate's cost was wrong: it still takes 103 us at 1x8. A fifth of that is the first allreduce, which has no segment. The rest was not found.
+`MPI_Comm_split` still enrols its members once.
+
+On one machine `MPI_Ialltoallv` stays Orrery's own, since staging was three times as quick for 40 KB as messages through the agent, on a busy host.
+
+**What the promises force.** A member whose count is wrongly 0 must get an error, so a sparse exchange can't end before it has heard from everybody: it costs an allreduce where Open MPI sends one message.
+For the same reason a scan or gather with a request waits for all members, and the root of a short broadcast for the arrival of its messages. Collectives of one group also run one after another, since only their order tells their messages apart.
+Sixteen short broadcasts at once therefore take 4 to 8 times as long as Open MPI's. Letting those overlap was not tried.

@@ -35,6 +35,8 @@ On the way, an operator stopped copying elements that already lie as an array. T
 
 ## Not done
 
+Locks, fences and long accumulates [have changed since](locks-and-rings-for-windows.md).
+
 - **Locks and fences are still messages.** Their order, and what a loss does to them, are decided at the target.
 - **`MPI_Win_create` by `process_vm_writev`,** as Open MPI has it. No gate ends a write that is inside the kernel, and a read would wait without a limit for a slow page of the target's.
 

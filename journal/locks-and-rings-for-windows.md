@@ -1,0 +1,54 @@
+# Windows within a machine: locks, long accumulates and rings
+
+**The problem.** In a sweep of MPI's features, windows within a machine were among the worst rows. A lock took two round trips of messages, and a long accumulate a compare-and-swap for each 16 B.
+An access to a window from `MPI_Win_create` was copied four times, and its receive cost a system call. [Earlier work](windows-in-shared-memory.md) had left all three, since a stopped rank must hold nothing that others need.
+
+## Locks
+
+| Option | Outcome |
+|---|---|
+| One word with a count of sharers | Argued only. After a loss nobody could tell whose share to drop. |
+| The whole queue in shared memory | Argued only. The rules for overtaking, for `MPI_Win_lock_all` and for far ranks would be written twice. |
+| A bakery for short waits, and the owner's queue for the rest | Kept. Each rank writes only its own claim, so the owner can read what a lost one held. A request joins the queue after 200 us, or at once if that has far members. |
+
+A claim is released only while neither end has lost the other. Otherwise a rank that woke could clear the evidence of its half-made changes before the owner had looked.
+The headers lie in the file that already showed a process to be alive, so a window costs no further mapping, and one from `MPI_Win_create` has them too.
+
+## Long accumulates
+
+A lock that can be taken from its holder had been dropped for fear of frequent thefts. It is now held for 32 KB at a time, and taken only after 10 ms. Nobody waits for a rank that swaps cells: while there is one, all swap.
+A holder that is robbed must know exactly how far it has come, since an accumulate can't be repeated. `rep movsb` may stop within an element, and a loop between its store and its count. So each 16 B is the last instruction of a sequence of its own.
+
+The first version still took over twice Open MPI's time. A profile showed 17 parts in Open MPI's scalar operator, 14 in the stores and 10 in a copy. The collectives' vectorized operators, which have three operands, replaced the first and the last.
+
+## Records
+
+The first design passed only a fence's and an epoch's signals through the header. That was written, and deleted before it was committed: a ring for all records does the same, and also serves the accesses.
+The origin fills a record in the ring, and the target carries it out from there. The pair rings can do neither, and have the matcher behind them. The agent's rings hold 1 MB, which 24 senders would multiply.
+
+A wrong guess was that two copies on two cores would beat the agent at any length. A put of 5 MB took 4.5 times Open MPI's time that way, and had taken 2.7 in the earlier sweep. So the limit of 256 KB is back.
+
+## Figures
+
+These are times over Open MPI's, at 1x8 with a rank on each core of a quiet host, as means of two alternating runs. Where a row has several lengths, it has their geometric mean. The changes were timed together, but each row rests on the one that it names.
+They are from before the limit of 256 KB came back, and before a burst was given time for all its bytes.
+
+| Case | Before | After | By |
+|---|---|---|---|
+| Lock, put and unlock, allocated, 8 B to 40 KB | 13 | 1.2, and 0.40 us for 8 B | Claims |
+| A shared lock, a get and an unlock | 67 | 1.3 | Claims |
+| All ranks contend for one lock | 24 | 2.6 | Claims |
+| `MPI_Win_lock_all`, allocated and created | 29, 18 | 1.1, 1.2 | Claims |
+| An accumulate and a flush, allocated, 8 B to 5 MB | 4.6 | 1.7 | The lock and the operators |
+| A put with gaps | 3.8 | 1.8 | No list for evenly spaced blocks |
+| A compare-and-swap, and a fetch and add | 2.1, 2.8 | 0.8, 1.8 | No plan for one element |
+| Post, start, put, complete and wait | 4.1 | 1.5 | Rings |
+| A put and a flush, created, 8 B to 5 MB | 3.9 | 1.5 | Rings |
+| A get and a flush, created | 2.6 | 1.1 | Rings |
+| A fetch and add, created | 2.1 | 0.7 | Rings |
+
+## What stands in the way
+
+- **`MPI_Win_flush_local`** takes 2.3 to 3.3 times Open MPI's time for 8 B. [The manual](../docs/mpi.md#windows) promises that it waits for the target, so it costs a round trip. Putting that wait off until the rank's next message would keep the promise for all that MPI can see, but not for a program that signals through a file or shared memory.
+- **`MPI_Win_lock_all` between machines** takes 4 to 6 times, and its messages grow with the square of the job. It promises to hold every lock when it returns, where Open MPI asks only at the first access. A lock that stays with its last holder would spare the messages, but an exclusive request would then wait for ranks that have nothing to do with it. One message for each machine was not built.
+- **Long or many accesses to a created window, and gets with a request between machines,** are the agent's transfers, at 2 to 10 times, and once 29.
