@@ -26,8 +26,11 @@ set_tests_properties(TeamSimulation.Speakers TeamSimulation.Costs TeamSimulation
 set_tests_properties(TeamSimulation.Seeds TeamSimulation.ThreeLevels TeamSimulation.Recurring
                      TeamSimulation.LateHello TeamSimulation.Kills PROPERTIES LABELS sim)
 foreach(shortcut IN LISTS shortcuts)
+  if(NOT DEFINED options_of_${shortcut})
+    set(options_of_${shortcut} --most-violations 4)
+  endif()
   add_test(NAME TeamSimulation.Catches.${shortcut}
-           COMMAND simulate_team_with_shortcuts --seeds 20000 --most-machines 8 --most-violations 4
+           COMMAND simulate_team_with_shortcuts --seeds 20000 --most-machines 8
                    --shortcut ${shortcut} ${options_of_${shortcut}})
   set_tests_properties(TeamSimulation.Catches.${shortcut} PROPERTIES LABELS sim
                        PASS_REGULAR_EXPRESSION "${symptom_of_${shortcut}}")

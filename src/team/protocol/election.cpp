@@ -13,7 +13,7 @@ void Election::open() {
 void Election::close() {
   is_open_ = reconsider_ = false;
   highest_ = {};
-  told_ = no_rank;
+  stop_telling();
   leader_.reset();
   stand_at_ = never;
   failures_ = 0;
@@ -25,6 +25,7 @@ void Election::follow(Ballot ballot) {
   if (!is_open_ || ballot.leader == environment_.self.rank) return;
   leader_ = ballot.leader;
   reconsider_ = false;
+  stop_telling();
   const Instant backed_off_until = stand_at_;
   wait(leader_lease);
   if (still_lacks_quorum()) stand_at_ = std::max(stand_at_, backed_off_until);
@@ -51,7 +52,6 @@ void Election::back_off(Ending obstacle) {
 }
 
 void Election::depose(Rank rank) {
-  if (told_ == rank) told_ = no_rank;
   if (leader_ != rank) return;
   leader_.reset();
   reconsider();
@@ -71,7 +71,9 @@ std::optional<Ballot> Election::tick() {
       stand_at_ = std::min(stand_at_, environment_.now + delay_behind(before));
     }
   }
+  if (environment_.now >= tell_again_at_) tell(told_);
   if (environment_.now < stand_at_) return std::nullopt;
+  stop_telling();
   stand_at_ = never;
   leader_ = environment_.self.rank;
   lacked_quorum_ = false;
@@ -79,14 +81,22 @@ std::optional<Ballot> Election::tick() {
   return highest_ = {highest_.round + 1, environment_.self.rank};
 }
 
-/// A machine's ranks may be lost one by one, and each loss makes every member reconsider.
+/// It is repeated until a leader is heard, but not for each of a machine's ranks that is lost.
 void Election::tell(Rank speaker) {
-  if (speaker == no_rank || (speaker == told_ && environment_.now < told_at_ + repeat_interval)) {
+  if (speaker != told_) {
+    tell_interval_ = repeat_interval;
+  } else if (environment_.now < tell_again_at_) {
     return;
   }
-  environment_.send(speaker, Revoke{});
   told_ = speaker;
-  told_at_ = environment_.now;
+  tell_again_at_ = speaker != no_rank ? environment_.now + tell_interval_ : never;
+  tell_interval_ *= 2;
+  if (speaker != no_rank) environment_.send(speaker, Revoke{});
+}
+
+void Election::stop_telling() {
+  told_ = no_rank;
+  tell_again_at_ = never;
 }
 
 Election::Predecessors Election::predecessors() const {
@@ -125,7 +135,11 @@ Duration Election::delay_behind(const Predecessors& before) {
   const auto turn =
       static_cast<int>(std::bit_width(before.other_machines) + std::bit_width(before.neighbours));
   if (turn == 0) return {};
-  return (turn * turn + 1) * candidate_interval / 2 + environment_.random_up_to(candidate_interval);
+  // It reaches nobody whom its speaker doesn't, and would wait for a stopped one as a leader too.
+  const Duration for_speaker =
+      before.neighbours > 0 ? std::min(phase_limit, environment_.patience / 4) : Duration{};
+  return for_speaker + (turn * turn + 1) * candidate_interval / 2 +
+         environment_.random_up_to(candidate_interval);
 }
 
 void Election::wait(Duration least) {

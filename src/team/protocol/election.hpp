@@ -30,7 +30,9 @@ class Election {
 
   /// The ballot to lead with, if it is this member's turn.
   std::optional<Ballot> tick();
-  [[nodiscard]] Instant deadline() const { return reconsider_ ? environment_.now : stand_at_; }
+  [[nodiscard]] Instant deadline() const {
+    return reconsider_ ? environment_.now : std::min(stand_at_, tell_again_at_);
+  }
 
  private:
   /// Of the members before this one that seem alive.
@@ -41,6 +43,7 @@ class Election {
   };
 
   void tell(Rank speaker);
+  void stop_telling();
   [[nodiscard]] Predecessors predecessors() const;
   [[nodiscard]] std::size_t count_reachable() const;
   /// Nothing cuts short the back-off of such a member. If it is heard but can't hear, its ballots
@@ -56,7 +59,8 @@ class Election {
   std::optional<Rank> leader_;
   Instant stand_at_ = never;
   Rank told_ = no_rank;  ///< Of the revocation.
-  Instant told_at_;
+  Instant tell_again_at_ = never;
+  Duration tell_interval_{};
   int failures_ = 0;
   std::size_t reachable_when_standing_ = 0;
   bool lacked_quorum_ = false;  ///< In its own last ballot.

@@ -57,10 +57,10 @@ plant(NewcomerAccepts "has two successors" member.cpp "if (environment_.is_membe
       "if (environment_.is_member() || TAKEN) reply.acks")
 plant(DeadSpeakerSilencesItsMachine "for a speaker's fault" proposer.cpp "insert(promise.silent)"
       "insert(TAKEN ? promise.suspects : promise.silent)")
-set(options_of_DecideAdoptsAnyProposal --duels)
-set(options_of_SpeakerAcceptsForAll --duels --machines 3 --ranks 3)
-set(options_of_NewcomerAccepts --duels)
-set(options_of_DeadSpeakerSilencesItsMachine --speakers)
+set(options_of_DecideAdoptsAnyProposal --duels --most-violations 2)
+set(options_of_SpeakerAcceptsForAll --duels --machines 3 --ranks 3 --most-violations 1)
+set(options_of_NewcomerAccepts --duels --most-violations 1)
+set(options_of_DeadSpeakerSilencesItsMachine --speakers --most-violations 4)
 
 # This one is in the simulated world, whose copies then take 20 s.
 list(APPEND shortcuts DawdleBesideAFailingPath)
