@@ -241,7 +241,7 @@ void close_collectives(GroupState& group) {
   // In a small group, a member whose own failure it is tells all. After a loss or a leave, each
   // would tell every other, over links that nothing else needs.
   if (group.session().groups().ends_with_any_member && size_of(group) == wire::GroupSize::small &&
-      history.broken_by != group.self()) {
+      (history.broken_by != group.self() || group.session().has_stopped_receiving())) {
     return;
   }
   const std::uint64_t value = wire::farewell_of(blame, size_of(group));
