@@ -17,12 +17,13 @@ add_test(NAME TeamSimulation.Seeds COMMAND simulate_team --seeds 1000 --most-mac
 add_test(NAME TeamSimulation.ThreeLevels COMMAND simulate_team --seeds 1 --machines 1100)
 add_test(NAME TeamSimulation.Recurring COMMAND simulate_team --recurring --seeds 300 --most-machines 8)
 add_test(NAME TeamSimulation.LateHello COMMAND simulate_team --recurring --first 14230 --most-machines 8)
+add_test(NAME TeamSimulation.StaleSuspicion COMMAND simulate_team --machines 2 --first 2005026)
 add_test(NAME TeamSimulation.Kills COMMAND simulate_team --kills --seeds 200 --most-machines 8)
 add_test(NAME TeamSimulation.Speakers COMMAND simulate_team --speakers --seeds 500 --most-machines 20)
 add_test(NAME TeamSimulation.Costs COMMAND simulate_team --costs --machines 70 --ranks 32)
 add_test(NAME TeamSimulation.Duels COMMAND simulate_team --duels --seeds 2000 --most-machines 8)
 set_tests_properties(TeamSimulation.Speakers TeamSimulation.Costs TeamSimulation.Duels
-                     PROPERTIES LABELS sim)
+                     TeamSimulation.StaleSuspicion PROPERTIES LABELS sim)
 set_tests_properties(TeamSimulation.Seeds TeamSimulation.ThreeLevels TeamSimulation.Recurring
                      TeamSimulation.LateHello TeamSimulation.Kills PROPERTIES LABELS sim)
 foreach(shortcut IN LISTS shortcuts)

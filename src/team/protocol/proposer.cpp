@@ -188,11 +188,23 @@ void Proposer::propose() {
   for (const Rank rank : outsiders) sweep_->add_relay(rank);
 }
 
+/// No plan avoids a path within a machine, so that member would revoke one view after another until
+/// it has heard of its neighbour's return. A newcomer gets one try, as that news usually comes
+/// first.
+bool Proposer::has_stale_suspicion() const {
+  return std::ranges::any_of(promises_, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.suspects, [&](Rank suspect) {
+      return environment_.layout().distance(entry.first, suspect) == 1 &&
+             promises_.contains(suspect) && !promises_.at(suspect).is_newcomer;
+    });
+  });
+}
+
 bool Proposer::hopes_for_better_than(const View& planned) {
   const auto works = [&](Rank rank) { return planned.has_participant(rank); };
   const bool lacks_room = planned.members.size() < planned.entries.size() &&
                           std::ranges::any_of(planned.cramped, works);
-  if (!planned.lacks_copies && !lacks_room) return false;
+  if (!planned.lacks_copies && !lacks_room && !has_stale_suspicion()) return false;
   const std::uint32_t view = environment_.view->number;
   if (std::exchange(hopeful_in_, view) != view) {
     hopeful_until_ = environment_.now + std::min(wait_for_copies, environment_.patience / 8);

@@ -55,6 +55,7 @@ class Proposer {
   void ask_for_suspects();
   [[nodiscard]] bool has_waited_enough() const;
   void propose();
+  [[nodiscard]] bool has_stale_suspicion() const;
   bool hopes_for_better_than(const View& planned);
   void fail(Ending obstacle);
 

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration time_to_recover = 60s;
 /// From then until every process has asked for its place again, if no path has kept failing.
 constexpr Duration time_to_return = 12s;
+/// Beside one for each process, whose late news of a loss may end a view.
+constexpr std::size_t most_views_in_a_second = 50;
 
 }  // namespace
 
@@ -19,6 +21,12 @@ void Checker::entered(const Process& process, const SharedView& view) {
     return world_.timeline.require(known->second == view || *pack(*view) == *pack(*known->second),
                                    "view {} has two successors", view->number - 1);
   }
+  entry_times_.push_back(world_.timeline.now());
+  const std::size_t most = most_views_in_a_second + world_.size();
+  world_.timeline.require(
+      entry_times_.size() <= most ||
+          entry_times_[entry_times_.size() - 1 - most] + 1s < world_.timeline.now(),
+      "views come in a storm");
   world_.timeline.trace("rank {} enters view {}: {} members, {} slots, from step {}",
                         process.rank().value, view->number, view->members.size(),
                         view->holders.size(), view->base.label.step);

@@ -45,6 +45,7 @@ class Checker {
   std::map<std::uint32_t, SharedView> views_;
   std::map<std::uint32_t, std::uint64_t> confirmed_steps_;  ///< The latest in each view.
   std::map<std::uint32_t, std::size_t> finished_slots_;     ///< How many in each view.
+  std::vector<Instant> entry_times_;                        ///< Of each view's first process.
   std::map<Agreement, std::set<Rank>> recorders_;
   std::uint32_t calm_checkpoints_ = 0;  ///< How many were confirmed when nothing hindered a repair.
   std::optional<Instant> finished_at_;
