@@ -32,11 +32,7 @@ void ControlPlacement::stand_by() const {
 
 void ControlPlacement::begin() {
   // It stays where the kernel has found room for it.
-  for (ipc::Cores::Index core = 0; core < cores_.size(); ++core) {
-    if (cores_.layout() == wire::CoreLayout::full &&
-        cores_.number_of(core) == static_cast<unsigned>(::sched_getcpu()))
-      here_ = core;
-  }
+  if (cores_.layout() == wire::CoreLayout::full) here_ = cores_.index_here().value_or(here_);
   cores_.control = here_;
   cores_.move_to(here_);
   ask_for_short_time_slices(cores_.layout() == wire::CoreLayout::spare ? 0ns : control_time_slice);

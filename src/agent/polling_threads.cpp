@@ -103,6 +103,7 @@ bool PollingThreads::want_lock(Instant now) const {
 void PollingThreads::run(Thread& self) {
   ::pthread_setname_np(::pthread_self(), "orrery-poll");
   if (!confine(0, static_cast<int>(self.core))) return;
+  cores_.add_resident(self.index);
   // Five further steps of niceness leave a rank a third of its weight again.
   ask_for_short_time_slices(cores_.is_large_machine() ? 3 * time_slice : time_slice);
   std::atomic<std::uint32_t>& state = board_.threads[self.core].state;

@@ -260,8 +260,9 @@ std::size_t Sessions::couriers_per_rank() const {
   const std::size_t limit = open_file_limit();
   const std::size_t launched = engine_.directory().ranks_on(plan_.machine);
   const std::size_t to_come = std::max(ranks, (1 + further_endpoints) * launched) - ranks;
-  const std::size_t others =
-      needed_files() + files_per_rank * to_come + (affords_pair_rings() ? 2 * ranks : 0);
+  const std::size_t others = needed_files() + files_per_rank * to_come +
+                             (affords_pair_rings() ? 2 * ranks : 0) +
+                             (affords_evening() ? Evener::descriptors_per_rank * ranks : 0);
   const std::size_t allowed =
       std::min(std::min(limit / 2, limit - std::min(limit, others)) / ipc::CourierLine::descriptors,
                threads_for_couriers(ranks));
@@ -333,6 +334,7 @@ void Sessions::admit(Newcomer& newcomer) {
   // The matcher starts no receive before it has read what the engine has just written.
   session->reporter.flush(Clock::now());
   lenders_.add(session->mapping);
+  if (affords_evening()) evener_.add(process, session->process, session->mapping);
   const wire::AttachReply reply{
       .restarted = attached->restarted,
       .cores = plan_.cores,
@@ -438,6 +440,7 @@ void Sessions::end(Session& session) {
   poller_.ignore(session.doorbell);
   doorbells_.ignore(session.doorbell);
   lenders_.remove(session.channel);
+  evener_.remove(session.memory.process(), session.channel);
   if (session.endpoint != nullptr) engine_.rank_died(*session.endpoint);
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include "agent/evening/evener.hpp"
 #include "agent/lenders.hpp"
 #include "agent/reporter.hpp"
 #include "agent/starvation_guard.hpp"
@@ -124,6 +125,9 @@ class Sessions {
   [[nodiscard]] std::size_t needed_files() const;
   /// They cost one more descriptor for each rank.
   [[nodiscard]] bool affords_pair_rings() const { return 2 * needed_files() <= open_file_limit(); }
+  [[nodiscard]] bool affords_evening() const {
+    return settings_.even_out && 3 * needed_files() <= open_file_limit();
+  }
   [[nodiscard]] std::size_t couriers_per_rank() const;
   [[nodiscard]] Outcome<Mapping> map_if_it_fits(const Descriptor& file) const;
   [[nodiscard]] Outcome<std::shared_ptr<Mapping>> map_arena(pid_t process, std::uint64_t inode,
@@ -149,6 +153,7 @@ class Sessions {
   Unmapper unmapper_;  ///< Before the sessions, so that their sockets close before it is awaited.
   ipc::Cores& cores_;
   Lenders& lenders_;
+  Evener evener_{cores_};
   StarvationGuard starvation_guard_;
   os::Poller doorbells_;  ///< Watches nothing else.
   Descriptor own_process_;

@@ -1,5 +1,7 @@
 #include "base/rebinding.hpp"
 
+#include <gnu/lib-names.h>
+
 #include <cstring>
 
 #include "base/loaded_library.hpp"
@@ -54,6 +56,15 @@ bool rebind(std::span<const Export> exports) {
   LoadedLibrary::for_each(
       [&](const LoadedLibrary& library) { are_changed &= change_uses(library, exports); });
   return are_changed;
+}
+
+bool rebind_in_c_library(std::span<const Export> exports) {
+  void* libc = ::dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD);
+  const auto is_reached_directly = [&](const Export& item) {
+    *item.original = ::dlsym(RTLD_DEFAULT, item.name);
+    return library_around(*item.original) == libc;
+  };
+  return libc != nullptr && std::ranges::all_of(exports, is_reached_directly) && rebind(exports);
 }
 
 }  // namespace orrery

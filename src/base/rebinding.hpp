@@ -18,6 +18,8 @@ struct Export {
 /// Each original must have been stored. It returns whether the system allowed all changes. They are
 /// never undone, so the wrappers must never be unloaded.
 bool rebind(std::span<const Export> exports);
+/// The same, but it finds the originals. It changes nothing if another library stands before one.
+bool rebind_in_c_library(std::span<const Export> exports);
 
 /// Gives `around` the original function and the arguments of each call.
 template <auto function, auto around>

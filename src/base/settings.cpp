@@ -123,6 +123,8 @@ std::span<const SettingDescription> setting_descriptions() {
              "whether busy pairs of ranks on two machines get connections of their own"),
       choice("give_way", &Settings::give_way, {"off", "on"},
              "whether a rank that shares its own core with the agent lowers its priority"),
+      choice("even_out", &Settings::even_out, {"off", "on"},
+             "whether a rank that falls behind on its core changes cores with one that is ahead"),
       choice("host_congestion_control", &Settings::host_congestion_control, {"off", "on"},
              "whether TCP keeps the host's congestion control, instead of cubic or reno"),
       choice("allow_stopped", &Settings::allow_stopped, {"off", "on"},

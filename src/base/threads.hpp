@@ -46,10 +46,15 @@ inline void ask_for_short_time_slices(Duration slice) {
   if (::sched_getscheduler(0) == SCHED_OTHER) ::syscall(SYS_sched_setattr, 0, &wish, 0);
 }
 
-inline Duration thread_cpu_time() {
+/// Zero if there is no such clock.
+inline Duration time_on(clockid_t clock) {
   timespec used{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  ::clock_gettime(clock, &used);
   return used.tv_sec * 1s + used.tv_nsec * 1ns;
+}
+
+inline Duration thread_cpu_time() {
+  return time_on(CLOCK_THREAD_CPUTIME_ID);
 }
 
 }  // namespace orrery

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <sstream>
 #include <utility>
 
 #include "base/settings.hpp"
@@ -27,6 +28,15 @@ Rank launched_rank() {
     if (rank && std::in_range<std::int32_t>(*rank)) return {static_cast<std::int32_t>(*rank)};
   }
   return no_rank;
+}
+
+ipc::CoreSet own_cores() {
+  ipc::CoreSet cores;
+  std::istringstream list(read_variable(variable::rank_cores).value_or(""));
+  for (std::string number; std::getline(list, number, ',');) {
+    if (const auto core = parse_count(number); core && *core < cores.size()) cores.set(*core);
+  }
+  return cores;
 }
 
 Environment Environment::of_this_process() {

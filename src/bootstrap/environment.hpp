@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "ipc/core_set.hpp"
 #include "orrery/types.hpp"
 
 namespace orrery::bootstrap {
@@ -39,6 +40,9 @@ bool polling_is_requested();
 
 /// The rank that `orrery run`, mpirun or srun gave this process, or `no_rank`.
 Rank launched_rank();
+
+/// Those that `orrery run` gave this rank for itself. There may be none.
+ipc::CoreSet own_cores();
 
 class Environment {
  public:

@@ -5,6 +5,7 @@
 
 #include "base/outcome.hpp"
 #include "base/secret.hpp"
+#include "ipc/core_set.hpp"
 #include "wire/identity.hpp"
 
 namespace orrery::bootstrap {
@@ -17,10 +18,11 @@ struct Placement {
   /// By the launcher's word. No agent may have heard of a process that failed before it joined.
   bool restarted = false;
   bool has_launcher = false;  ///< Which replaces an agent that dies.
-  // The opening of an endpoint fills in these two, as the library's own threads attach again later
-  // and must not read the environment.
+  // The opening of an endpoint fills in these three, as the library's own threads attach again
+  // later and must not read the environment.
   Rank launched_as = no_rank;
   bool mpi_has_only_self = false;  ///< Whether Open MPI is told to use no transport of its own.
+  ipc::CoreSet home;  ///< The cores that the launcher has given this rank for itself, if any.
 };
 
 /// This process's place as a rank: from `orrery run`, from a PMIx launcher, or as a job of one.

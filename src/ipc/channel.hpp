@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "base/silence.hpp"
+#include "ipc/affinity.hpp"
 #include "ipc/core_set.hpp"
 #include "ipc/fuse.hpp"
 #include "ipc/lending.hpp"
@@ -84,6 +85,7 @@ struct Channel {
   Loans loans;
   /// How long the rank's threads have waited in the library. A wait is added when it ends.
   Word<Duration> waited;
+  Affinity affinity;
 
   /// Set by whoever calls the rank's progress thread, which sleeps on it and clears it.
   Word<std::uint32_t> progress_wanted;

@@ -4,10 +4,12 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <bitset>
 
 namespace orrery::ipc {
 
+/// It has the layout of the kernel's masks.
 using CoreSet = std::bitset<CPU_SETSIZE>;
 
 /// A set of processor cores in shared memory, which any thread may change. All zeroes is empty.
@@ -25,6 +27,16 @@ class SharedCoreSet {
       if (const std::uint64_t word = words_[index].load(std::memory_order_relaxed); word != 0)
         all |= CoreSet(word) << index * word_bits;
     }
+  }
+  [[nodiscard]] CoreSet load() const {
+    CoreSet cores;
+    add_to(cores);
+    return cores;
+  }
+  void store(const CoreSet& cores) {
+    const auto words = std::bit_cast<std::array<std::uint64_t, CPU_SETSIZE / word_bits>>(cores);
+    for (std::size_t index = 0; index < words_.size(); ++index)
+      words_[index].store(words[index], std::memory_order_relaxed);
   }
 
  private:

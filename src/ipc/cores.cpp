@@ -82,6 +82,7 @@ Cores::Cost Cores::lead() const {
 
 /// Two threads may race here and lose a charge, which costs no more than a little balance.
 void Cores::charge(Index core, Duration time) {
+  cores_[core].used.fetch_add(time.count(), std::memory_order_relaxed);
   const Cost before = cost_of(core);
   if (before < Cost{} || before == unavailable) return;
   cores_[core].taken.store(before + time, std::memory_order_relaxed);
@@ -89,18 +90,37 @@ void Cores::charge(Index core, Duration time) {
     most_taken_.store(before + time, std::memory_order_relaxed);
 }
 
+void Cores::add_resident(Index core) {
+  clockid_t clock = 0;
+  if (::pthread_getcpuclockid(::pthread_self(), &clock) == 0) cores_[core].resident = clock;
+}
+
+Duration Cores::used_on(const ipc::CoreSet& cores) const {
+  Duration used{};
+  for (const Core& core : std::span{cores_}.first(size())) {
+    if (core.number == any_core || !cores[core.number]) continue;
+    used += Duration(core.used.load(std::memory_order_relaxed));
+    if (const clockid_t clock = core.resident; clock != 0) used += time_on(clock);
+  }
+  return used;
+}
+
+std::optional<Cores::Index> Cores::index_here() const {
+  const int number = ::sched_getcpu();
+  for (Index core = 0; core < size(); ++core) {
+    if (number != any_core && cores_[core].number == number) return core;
+  }
+  return std::nullopt;
+}
+
 void Cores::move_to(Index core) const {
   if (cores_[core].number != any_core) confine(0, cores_[core].number);
 }
 
 ipc::CoreSet cores_of(pid_t process) {
-  ipc::CoreSet cores;
   cpu_set_t allowed;
-  if (::sched_getaffinity(process, sizeof(allowed), &allowed) != 0) return cores;
-  for (std::size_t number = 0; number < cores.size(); ++number) {
-    cores[number] = CPU_ISSET(number, &allowed);
-  }
-  return cores;
+  if (::sched_getaffinity(process, sizeof(allowed), &allowed) != 0) return {};
+  return std::bit_cast<ipc::CoreSet>(allowed);
 }
 
 }  // namespace orrery::ipc

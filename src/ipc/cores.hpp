@@ -68,7 +68,13 @@ class Cores {
   [[nodiscard]] Cost lead() const;
   /// Records that the agent has used this much CPU time on the core.
   void charge(Index core, Duration time);
+  /// For a thread that stays on the core, and charges nothing as it runs only when that is lent.
+  void add_resident(Index core);
+  /// All that the agent has used of these cores, whether or not their ranks were waiting.
+  [[nodiscard]] Duration used_on(const ipc::CoreSet& cores) const;
 
+  /// The core that the calling thread runs on, if it is in this table.
+  [[nodiscard]] std::optional<Index> index_here() const;
   /// The kernel's number for the core, unless the kernel is left to choose one.
   [[nodiscard]] std::optional<unsigned> number_of(Index core) const {
     if (cores_[core].number == any_core) return std::nullopt;
@@ -98,6 +104,8 @@ class Cores {
     std::atomic<bool> idle = true;
     std::atomic<bool> copying = false;
     std::atomic<Duration> taken{};
+    std::atomic<Duration::rep> used = 0;
+    std::atomic<clockid_t> resident = 0;
   };
 
   void add(int number, bool has_rank);

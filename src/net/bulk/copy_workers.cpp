@@ -255,8 +255,9 @@ bool CopyWorkers::Substitute::has_turn() const {
 void CopyWorkers::Substitute::take_turn() {
   std::uint32_t offered = Worker::State::offered;
   if (!worker_->state.compare_exchange_strong(offered, Worker::State::substituted)) return;
-  const bool still_ready = workers_.take_turn(*worker_, 1).still_ready;
-  workers_.hand_out(worker_, still_ready ? std::optional{worker_->lane} : std::nullopt);
+  const Lane::Turn turn = workers_.take_turn(*worker_, 1);
+  workers_.cores_.charge(core_, turn.rank_cpu_time);
+  workers_.hand_out(worker_, turn.still_ready ? std::optional{worker_->lane} : std::nullopt);
 }
 
 }  // namespace orrery::net

@@ -1,13 +1,11 @@
 #include "rank/memory/signal_calls.hpp"
 
-#include <gnu/lib-names.h>
 #include <ucontext.h>
 
 #include <array>
 #include <csetjmp>
 #include <csignal>
 
-#include "base/linkage.hpp"
 #include "base/rebinding.hpp"
 
 // The obsolete functions are wrapped too, since old programs call them.
@@ -78,13 +76,7 @@ extern "C" void plain_jump(sigjmp_buf, int) asm("siglongjmp");
       Wrapper<plain_jump, note_jump>::of("siglongjmp"),
       Wrapper<fortified_jump, note_jump>::of("__longjmp_chk"),
   };
-  void* libc = ::dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD);
-  if (libc == nullptr) return;
-  const auto is_reached_directly = [&](const Export& item) {
-    *item.original = ::dlsym(RTLD_DEFAULT, item.name);
-    return library_around(*item.original) == libc;
-  };
-  signal_calls_are_wrapped = std::ranges::all_of(exports, is_reached_directly) && rebind(exports);
+  signal_calls_are_wrapped = rebind_in_c_library(exports);
 }
 
 }  // namespace

@@ -126,6 +126,8 @@ class Attempt {
     }
     made_.channel_file = std::move(*file);
     made_.channel_memory = std::move(*channel);
+    made_.channel().affinity.home.store(placement_.home);
+    made_.pin_notice = std::make_unique<PinNotice>(made_.channel().affinity);
     made_.guard = std::move(*guard);
     return {};
   }

@@ -10,6 +10,7 @@
 #include "rank/memory/courier.hpp"
 #include "rank/memory/pager.hpp"
 #include "rank/memory/send_pool.hpp"
+#include "rank/session/pin_notice.hpp"
 #include "wire/attach.hpp"
 #include "wire/job_table.hpp"
 
@@ -25,6 +26,7 @@ struct Attachment {
   void retire();
 
   Mapping channel_memory;
+  std::unique_ptr<PinNotice> pin_notice;
   Descriptor channel_file;  ///< Open until the session has mapped it too.
   Descriptor lending_file;  ///< Likewise.
   Mapping guard;

@@ -12,6 +12,7 @@ namespace {
 bootstrap::Placement with_environment(bootstrap::Placement placement) {
   placement.launched_as = bootstrap::launched_rank();
   placement.mpi_has_only_self = bootstrap::read_variable("OMPI_MCA_btl") == "self";
+  placement.home = bootstrap::own_cores();
   return placement;
 }
 
@@ -146,6 +147,7 @@ bool Session::lose_agent() {
   if (phase() == Phase::closed) return false;
   progress_.drain();
   attachment_.retire();
+  channel_->affinity.go_home();
   fail_unfinished(Cause::agent_lost);
   sent_in_vain_ |= std::exchange(has_sent_, false);
   phase_ = phase() == Phase::attached ? Phase::orphaned : Phase::closed;
