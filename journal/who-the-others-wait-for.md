@@ -33,6 +33,38 @@ These showed on a host whose hypervisor took 10 to 40% of every core, which made
 | The heartbeats know the round trip. | They had 0.5 ms on loopback, and a calm job was said to wait for the network. | The least of those and the messages' counts. |
 | Of a link's two ends, the shorter round trip is right. | One end had 1.1 ms on a link of 2, and once the link was not named. | The longer counts. |
 
+## Staged causes
+
+Each job ran three times on 8 cores of a quiet 32-core EPYC virtual machine, beside three others, and was asked once, after 10 s. "Steps" is an MPI program that computes, sends to all and makes an allreduce.
+A real-time thread took the cores in slices of 1 ms. Interrupts were packets between two namespaces, steered to one core. Links were shaped between namespaces.
+
+| Staged | Verdicts, of those runs |
+|---|---|
+| A quarter of one core taken: Larkspur, and steps of 5 ms and 50 us | That rank and `stolen_time`, 9 of 9, with shares of 21 to 26% |
+| 60% of one machine of two taken | The right ranks, but **`more_work`, 3 of 3** |
+| Interrupts on one core | That rank and `interrupts`, 3 of 3 |
+| 1.4 to 2 times the work on one rank or machine, also in loops of tests, and with a quarter of every core taken | Those ranks and `more_work`, 12 of 12. Two runs named another rank too, with a lag of 10%. |
+| One machine of four (Larkspur) or three (steps) at 500 Mbit/s | That machine and `link`, 5 of 6. One named nobody. |
+| Two machines with 1 Gbit/s, or 2 ms, between them | `network`, 6 of 6 |
+| One machine at 100 Mbit/s, with halos of 16 KB | **Nobody, 3 of 3** |
+| Nothing, in seven kinds of job, one with hot ranks | Nobody, 17 of 21. **Four named `more_work`,** with lags of 10, 10, 12 and 20%. |
+
+No run blamed a machine that was sound. Two changes followed. The median loss of eight ranks, half of them robbed, had been a robbed one's, and is now taken from the sound side.
+And more work now needs a lag of 15%, a figure chosen from these very runs, which leaves one of the four. Those ranks did wait less, probably on cores whose other thread was busy. The series was not repeated after that. In one run each on a busy host, the robbed machine then had `stolen_time`, and one with more work `more_work`.
+
+## The cost
+
+| Three alternating runs on that machine | Without | With |
+|---|---|---|
+| The full step, ms | 500, 493, 493 | 488, 554, 486 |
+| The short step, ms | 14.3, 14.3, 14.4 | 14.0, 15.7, 14.3 |
+| A stencil's step, us | 223, 170, 165 | 158, 204, 172 |
+| One way, between machines, us | 10.5, 10.0, 8.3 | 8.6, 10.6, 8.3 |
+| One way, within a machine, us | 0.29, 0.39, 0.29 | 0.47, 0.37, 0.28 |
+| The agent of 8 sleeping ranks, % of a core | 2.36, 2.38, 2.29 | 2.43, 2.42, 2.47 |
+
+The medians of the Larkspur steps show no cost, but the runs differ by far more than 1%. Only the last row resolves one, of about 0.1% of a core.
+
 ## What it can't see
 
 - **A slow link under messages that skip the agents.** With halos of 16 KB on direct connections and one machine at 100 Mbit/s, nobody was named. The sends that a rank keeps don't tell a slow link from a late receiver.

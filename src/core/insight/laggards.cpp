@@ -14,6 +14,8 @@ using wire::RankPace;
 constexpr double notable_share = 0.1;
 /// So much more than the typical machine's makes a slow one, whatever its ranks show.
 constexpr double much_stolen = 0.25;
+/// Cores that share their hardware differ by a tenth in speed, with equal work.
+constexpr double much_more_work = 0.15;
 constexpr double much_stalled = 0.4;
 /// By this factor a slow link differs from the typical one.
 constexpr double slow_factor = 3;
@@ -23,22 +25,26 @@ double fraction(double share) {
   return share / 1000;
 }
 
-/// The upper median, or 0.
-double typical(const auto& items, const auto& figure) {
+/// Where exactly half are slow, the typical one must be of the other half.
+enum class Sound : std::uint8_t { is_high, is_low };
+
+/// The median, or 0.
+double typical(const auto& items, const auto& figure, Sound sound = Sound::is_high) {
   std::vector<double> values;
   values.reserve(items.size());
   for (const auto& item : items) values.push_back(std::invoke(figure, item));
   if (values.empty()) return 0;
-  std::ranges::nth_element(values, values.begin() + std::ssize(values) / 2);
-  return values[values.size() / 2];
+  const auto middle = values.begin() + (std::ssize(values) - (sound == Sound::is_low ? 1 : 0)) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
 }
 
 /// The typical one of some ranks.
 struct Norm {
   explicit Norm(std::span<const RankPace> ranks)
       : waiting(fraction(typical(ranks, &RankPace::waiting))),
-        stolen(fraction(typical(ranks, &RankPace::stolen))),
-        interrupts(fraction(typical(ranks, &RankPace::interrupts))),
+        stolen(fraction(typical(ranks, &RankPace::stolen, Sound::is_low))),
+        interrupts(fraction(typical(ranks, &RankPace::interrupts, Sound::is_low))),
         waits_per_second(typical(ranks, &RankPace::waits_per_second)) {}
 
   /// The share of its time that round trips of that length explain, if they are long.
@@ -69,7 +75,7 @@ std::vector<Laggard> judge_ranks(const wire::Pace& machine, const Norm& norm) {
       const bool is_stolen = stolen > 1.5 * interrupts;
       found = {.cause = is_stolen ? Laggard::Cause::stolen_time : Laggard::Cause::interrupts,
                .share = fraction(is_stolen ? rank.stolen : rank.interrupts)};
-    } else if (lag < norm.waiting / 4) {
+    } else if (lag < std::max(much_more_work, norm.waiting / 4)) {
       // Nothing but the lag speaks for more work, and long waits differ more by chance.
       continue;
     }
@@ -142,7 +148,7 @@ void judge_links(Machines machines, const Norm& norm, std::vector<Laggard>& foun
   std::vector<Pair> ports(machines.size());
   std::ranges::transform(pairs, ports.begin(), port_of);
   const double usual_rate = typical(ports, &Pair::rate);
-  const double usual_trip = typical(ports, &Pair::round_trip);
+  const double usual_trip = typical(ports, &Pair::round_trip, Sound::is_low);
   Laggard worst{.cause = Laggard::Cause::network};
   for (std::size_t machine = 0; machine < machines.size(); ++machine) {
     for (const auto& [peer, pair] : pairs[machine]) {
@@ -176,7 +182,7 @@ Verdict find_laggards(Machines machines) {
   if (norm.waiting < notable_share) return {norm.waiting};
 
   std::vector<Laggard> found;
-  const double usual_stolen = fraction(typical(machines, &wire::Pace::stolen));
+  const double usual_stolen = fraction(typical(machines, &wire::Pace::stolen, Sound::is_low));
   for (std::size_t index = 0; const wire::Pace& machine : machines) {
     std::vector<Laggard> own = judge_ranks(machine, norm);
     // Such a machine's transfers are slow too, so its ranks may wait as long as any.

@@ -79,6 +79,12 @@ TEST_F(Laggards, WhatARankDidInsteadOfWaitingIsTheCause) {
   EXPECT_FALSE(worker.is_fault_of_machine());
 }
 
+TEST_F(Laggards, OneOfTwoMachinesIsNotTheTypicalOne) {
+  start(2);
+  for (wire::RankPace& rank : machines[1].ranks) rank.waiting = 50, rank.stolen = 600;
+  EXPECT_EQ(named(), (Named{{Why::stolen_time, 1}}));
+}
+
 TEST_F(Laggards, MoreWorkAmongStolenTimeIsStillMoreWork) {
   change_ranks([](auto& rank) { rank.stolen = 400; });
   machines[4].ranks[0] = {.waiting = 20, .stolen = 480};
