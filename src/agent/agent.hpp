@@ -29,7 +29,7 @@ struct Inheritance {
   os::AgentSockets sockets;
   Descriptor owner;
   std::optional<LedgerFile> ledger;
-  PublishedMemory lending_board;  ///< Not inherited, but as much a condition of starting.
+  Lenders::Shared lending_board;  ///< Not inherited, but as much a condition of starting.
 };
 
 class Agent final : core::Host {

@@ -55,6 +55,15 @@ std::optional<Loan> Lenders::View::find_loan(unsigned core) const {
   return std::nullopt;
 }
 
+Outcome<Lenders::Shared> Lenders::create_board() {
+  auto board = publish_memory("orrery-lending", sizeof(ipc::LendingBoard));
+  if (!board) return tl::unexpected(board.error());
+  auto file = create_shared_memory("orrery-command-flag", sizeof(ipc::CommandFlag));
+  return file.and_then(Mapping::of_shared_memory).map([&](Mapping flag) {
+    return Shared{std::move(*board), std::move(*file), std::move(flag)};
+  });
+}
+
 void Lenders::add(const std::shared_ptr<Mapping>& channel) {
   Channels channels = *channels_;
   channels.emplace_back(channel, reinterpret_cast<ipc::Channel*>(channel->bytes().data()));

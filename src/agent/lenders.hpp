@@ -8,6 +8,7 @@
 
 #include "base/descriptor.hpp"
 #include "ipc/channel.hpp"
+#include "os/poller.hpp"
 
 namespace orrery::agent {
 
@@ -15,10 +16,14 @@ namespace orrery::agent {
 class Loan {
  public:
   Loan(ipc::Channel& channel, unsigned core)
-      : channel_(&channel), core_(core), sleep_(channel.rank_asleep.load()) {}
+      : channel_(&channel),
+        core_(core),
+        sleep_(channel.rank_asleep.load()),
+        is_brief_(channel.loans.brief_cores.contains(core)) {}
 
   [[nodiscard]] bool lasts(Instant now) const;
   [[nodiscard]] bool is_of_sleeper() const { return (sleep_ & ipc::in_futex) != 0; }
+  [[nodiscard]] bool is_brief() const { return is_brief_; }
   /// How long the rank has been yielding. Zero for one that sleeps.
   [[nodiscard]] Duration age(Instant now) const;
   /// Sends a thread that yields back to its wait. One that sleeps is left asleep.
@@ -28,6 +33,7 @@ class Loan {
   ipc::Channel* channel_;
   unsigned core_;
   std::uint32_t sleep_;
+  bool is_brief_;
 };
 
 class Lenders {
@@ -50,15 +56,29 @@ class Lenders {
     mutable ipc::Channel* last_lender_ = nullptr;
   };
 
-  explicit Lenders(PublishedMemory board) : board_(std::move(board)) { publish({}); }
-  static Outcome<PublishedMemory> create_board() {
-    return publish_memory("orrery-lending", sizeof(ipc::LendingBoard));
-  }
+  /// What all ranks get.
+  struct Shared {
+    PublishedMemory board;
+    Descriptor flag_file;
+    Mapping flag;
+  };
+
+  explicit Lenders(Shared shared) : shared_(std::move(shared)) { publish({}); }
+  static Outcome<Shared> create_board();
 
   [[nodiscard]] ipc::LendingBoard& board() const {
-    return *reinterpret_cast<ipc::LendingBoard*>(board_.mapping.bytes().data());
+    return *reinterpret_cast<ipc::LendingBoard*>(shared_.board.mapping.bytes().data());
   }
-  [[nodiscard]] const Descriptor& board_file() const { return board_.file; }
+  [[nodiscard]] const Descriptor& board_file() const { return shared_.board.file; }
+  [[nodiscard]] ipc::CommandFlag& command_flag() const {
+    return *reinterpret_cast<ipc::CommandFlag*>(shared_.flag.bytes().data());
+  }
+  [[nodiscard]] const Descriptor& flag_file() const { return shared_.flag_file; }
+  /// A rank can learn from it that `poller` has an event, but can't take that.
+  [[nodiscard]] const Descriptor& work_bell() const { return work_bell_.descriptor(); }
+  void ring_for(const os::Poller& poller) const {
+    work_bell_.watch(poller.descriptor(), EPOLLIN | EPOLLET, {os::Source::doorbell});
+  }
 
   // These two need the engine lock.
   void add(const std::shared_ptr<Mapping>& channel);
@@ -72,7 +92,8 @@ class Lenders {
  private:
   void publish(Channels channels);
 
-  const PublishedMemory board_;
+  const Shared shared_;
+  const os::Poller work_bell_;
   std::mutex mutex_;
   std::shared_ptr<const Channels> channels_;
   std::atomic<const Channels*> current_ = nullptr;  ///< The same, for a look without the mutex.

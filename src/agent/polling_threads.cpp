@@ -51,6 +51,7 @@ PollingThreads::PollingThreads(ipc::Cores& cores, Lenders& lenders, EngineLock& 
   board_.rank_niceness = cores.rank_niceness();
   board_.claimant = no_core;
   if (cores.layout() != wire::CoreLayout::full) return;
+  lenders.ring_for(poller);
   for (ipc::Cores::Index index = 0; index < cores.size(); ++index) {
     const auto core = cores.number_of(index);
     if (!core) continue;
@@ -81,10 +82,16 @@ void PollingThreads::note_traffic(Instant now) {
   if (threads_.empty()) return;
   polled_in_vain_.store({}, relaxed);
   if (!board_.has_traffic.load(relaxed)) board_.has_traffic.store(true, relaxed);
+  prolong_ringing(now);
   if (now < board_.claim_ends_at.load(relaxed)) return;
   Lenders::View lenders;
   lenders_.refresh(lenders);
   pass_claim(lenders, now);
+}
+
+void PollingThreads::prolong_ringing(Instant now) {
+  if (board_.rings_until.load(relaxed) < now + longest_vain_polling)
+    board_.rings_until.store(now + 2 * longest_vain_polling, relaxed);
 }
 
 void PollingThreads::note_busy_lanes(Instant now) {
@@ -144,11 +151,16 @@ bool PollingThreads::take_loan(Thread& self, const Loan& loan) {
   state.store(State::polling, relaxed);
   Progress progress{.busy_at = now};
   // A follower would only take the core from its copy worker.
-  if (claim(self, now) || (board_.has_traffic.load(relaxed) && !cores_.is_copying(self.index))) {
+  const bool may_follow =
+      !loan.is_brief() && board_.has_traffic.load(relaxed) && !cores_.is_copying(self.index);
+  if (claim(self, now) || may_follow) {
     start_watching(self);
-    const bool is_contended = !poll(self, loan, progress, now);
+    const bool is_contended = board_.is_contended(self.core, now) ||
+                              note_absence(self, loan.age(now), now) ||
+                              !(loan.is_brief() ? work_briefly(self, loan, progress, now)
+                                                : poll(self, loan, progress, now));
     stop_watching(self);
-    give_up_claim(self, is_contended);
+    give_up_claim(self, loan, is_contended);
   }
   state.store(State::ready, relaxed);
   loan.end();
@@ -156,13 +168,14 @@ bool PollingThreads::take_loan(Thread& self, const Loan& loan) {
 }
 
 /// A follower does this too if the claim is open, since it may be the last to leave.
-void PollingThreads::give_up_claim(Thread& self, bool is_contended) {
+void PollingThreads::give_up_claim(Thread& self, const Loan& loan, bool is_contended) {
   const Instant now = Clock::now();
   if (!has_claim(self) && !claim(self, now)) return;
-  const bool is_urgent = is_unfinished_.load() || is_contended || !board_.has_traffic.load(relaxed);
+  const bool is_urgent =
+      board_.is_unfinished.load() || is_contended || !board_.has_traffic.load(relaxed);
   // A rank that sleeps would not see the claim lapse.
   if (!is_urgent && !board_.has_busy_lanes(now) && !self.lenders.have_sleeper())
-    return board_.claim_ends_at.store(now + time_to_return, relaxed);
+    return board_.claim_ends_at.store(loan.is_brief() ? now : now + time_to_return, relaxed);
   if (!pass_claim(self.lenders, now) && is_urgent) call_control_thread();
 }
 
@@ -192,9 +205,22 @@ void PollingThreads::open_claim() {
   board_.claim_ends_at.store({}, relaxed);
 }
 
+/// The lender may have silenced the work bell, so the sockets are looked at even if it has news.
+/// It returns as the next function does.
+bool PollingThreads::work_briefly(Thread& self, const Loan& loan, Progress& progress, Instant now) {
+  progress.has_worked = true;
+  for (Found found = Found::operations; found == Found::operations;) {
+    progress.has_polled_sockets = false;
+    found = look_for_work(self, progress, now);
+    const Instant before = std::exchange(now, Clock::now());
+    if (now - before >= long_round && note_absence(self, now - before, now)) return false;
+    if (!loan.lasts(now) || !lenders_.is_current(self.lenders)) break;
+  }
+  return true;
+}
+
 /// False if it has ended because another thread competes for the core.
 bool PollingThreads::poll(Thread& self, const Loan& loan, Progress& progress, Instant now) {
-  if (board_.is_contended(self.core, now) || note_absence(self, loan.age(now), now)) return false;
   progress.follows_until =
       std::max<Instant>(now + runner_up_time, board_.lanes_busy_until.load(relaxed));
   net::CopyWorkers::Substitute substitute(workers_, self.index);
@@ -257,7 +283,7 @@ void PollingThreads::start_watching(Thread& self) {
 /// The last thread that looks away sends what the rounds have held back.
 void PollingThreads::stop_watching(Thread& self) {
   self.is_watching.store(false, relaxed);
-  if (--watchers_ > 0 || !is_unfinished_.load()) return;
+  if (--watchers_ > 0 || !board_.is_unfinished.load()) return;
   if (const auto mark = lock_.look()) make_round(*mark, {}, true);
 }
 
@@ -271,8 +297,8 @@ PollingThreads::Found PollingThreads::look_for_work(Thread& self, Progress& prog
     return Found::lock_held;
   }
   if (cores_.control.load(relaxed) != self.index) cores_.control.store(self.index, relaxed);
-  const bool has_work =
-      now >= next_due_.load(relaxed) || self.lenders.have_commands() || duties_.has_results();
+  const bool has_work = now >= next_due_.load(relaxed) || lenders_.command_flag().is_raised() ||
+                        self.lenders.have_commands() || duties_.has_results();
   // A command doesn't wait for a system call, unless the sockets were passed over last time too.
   progress.has_polled_sockets = !has_work || !progress.has_polled_sockets;
   std::array<epoll_event, 64> buffer;
@@ -291,9 +317,12 @@ PollingThreads::Found PollingThreads::make_round(EngineLock::Mark mark,
     duties_.ring();
     return Found::chores;
   }
-  is_unfinished_.store(end->is_unfinished, relaxed);
+  board_.is_unfinished.store(end->is_unfinished, relaxed);
   next_due_.store(end->next_due, relaxed);
-  if (end->had_operations) polled_in_vain_.store({}, relaxed);
+  if (end->had_operations) {
+    polled_in_vain_.store({}, relaxed);
+    prolong_ringing(end->next_due);
+  }
   lock_.leave(patience);
   return end->had_operations ? Found::operations : Found::chores;
 }

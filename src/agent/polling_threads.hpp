@@ -61,7 +61,7 @@ class PollingThreads {
   /// It has taken the lock.
   void note_takeover() {
     next_due_.store(with_control_thread, std::memory_order_relaxed);
-    is_unfinished_.store(false, std::memory_order_relaxed);
+    board_.is_unfinished.store(false, std::memory_order_relaxed);
   }
   /// It has served an operation, so cores are wanted.
   void note_traffic(Instant now);
@@ -94,8 +94,10 @@ class PollingThreads {
   void run(Thread& self);
   void stay_ready(Thread& self);
   bool take_loan(Thread& self, const Loan& loan);
-  void give_up_claim(Thread& self, bool is_contended);
+  void give_up_claim(Thread& self, const Loan& loan, bool is_contended);
   bool claim(Thread& self, Instant now);
+  void prolong_ringing(Instant now);
+  bool work_briefly(Thread& self, const Loan& loan, Progress& progress, Instant now);
   bool poll(Thread& self, const Loan& loan, Progress& progress, Instant now);
   Found look_for_work(Thread& self, Progress& progress, Instant now);
   Found make_round(EngineLock::Mark mark, std::span<const epoll_event> events, bool is_last);
@@ -119,7 +121,6 @@ class PollingThreads {
   const Duties duties_;
   /// How many threads poll and are in no turn, so that they would soon make a round that is due.
   alignas(cache_line_bytes) std::atomic<int> watchers_ = 0;
-  std::atomic<bool> is_unfinished_ = false;  ///< As the last round has said.
   std::atomic<Instant> next_due_ = with_control_thread;
   std::atomic<Duration> polled_in_vain_{};
   alignas(cache_line_bytes) std::atomic<bool> stopping_ = false;

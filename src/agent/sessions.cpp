@@ -114,6 +114,8 @@ void Sessions::on_event(os::Token token) {
 }
 
 std::size_t Sessions::take_commands() {
+  // Where no core is lent the flag stays raised, so that nobody writes it.
+  if (plan_.cores == wire::CoreLayout::full) lenders_.command_flag().lower();
   std::size_t count = 0;
   core::BatchLimit batch_limit = engine_.batch_limit();
   for (auto next = active_.begin(); next != active_.end(); ++next) {
@@ -122,9 +124,11 @@ std::size_t Sessions::take_commands() {
     if (count > 0 && !batch_limit.admits_long_item()) {
       // Those that have had no turn come first in the next round.
       std::rotate(active_.begin(), next, active_.end());
+      lenders_.command_flag().raise();
       break;
     }
     count += take_commands(session);
+    if (session.commands.ready()) lenders_.command_flag().raise();
   }
   return count;
 }
@@ -343,8 +347,9 @@ void Sessions::admit(Newcomer& newcomer) {
       .unexpected_bytes = settings_.unexpected_bytes,
       .address = attached->address,
       .proof = plan_.secret.prove(wire::agent_purpose, {newcomer.request.nonce})};
-  std::vector handed{session->doorbell.get(), own_process_.get(), table_file_.get(),
-                     lenders_.board_file().get()};
+  std::vector handed{session->doorbell.get(),    own_process_.get(),
+                     table_file_.get(),          lenders_.board_file().get(),
+                     lenders_.flag_file().get(), lenders_.work_bell().get()};
   session->couriers.open(couriers_per_rank(), session->channel, process, session->memory);
   session->memory.use_packer(std::bind_front(&ipc::Couriers::copy_packed, &session->couriers));
   session->memory.use_storer(std::bind_front(&ipc::Couriers::store, &session->couriers));

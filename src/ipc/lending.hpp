@@ -4,6 +4,10 @@
 // that has nothing to do marks its core as lent, sets `Channel::rank_asleep` as if to sleep, and
 // yields. The polling thread then runs the engine until that word changes. Nothing here is a lock:
 // a claim expires, and the agent takes a loan only as a hint.
+//
+// A thread that has a use for its core, as it tests or watches a short cut, makes only brief loans,
+// and only when it knows that the agent has work. The board says what a round has left, the
+// CommandFlag what the ranks have written, and the work bell what has come from other machines.
 #pragma once
 
 #include "base/bytes.hpp"
@@ -19,6 +23,25 @@ struct alignas(2 * cache_line_bytes) Loans {
   std::atomic<Instant> since;
   std::atomic<Instant> until;
   SharedCoreSet cores;
+  SharedCoreSet brief_cores;  ///< Those of them that go back as soon as the agent finds no work.
+};
+
+/// One for each agent, which all its ranks can write. It is only a hint, so one that scribbles on
+/// it costs the others some time at most.
+class CommandFlag {
+ public:
+  /// Follows a command and its fence.
+  void raise() {
+    if (!is_raised()) word_.store(1, std::memory_order_relaxed);
+  }
+  /// Comes before a look at all the rings.
+  void lower() {
+    if (is_raised()) word_.exchange(0);
+  }
+  [[nodiscard]] bool is_raised() const { return word_.load(std::memory_order_relaxed) != 0; }
+
+ private:
+  std::atomic<std::uint32_t> word_;
 };
 
 /// One for each agent. Its ranks can only read it. All zeroes says that no core is wanted.
@@ -38,8 +61,14 @@ struct LendingBoard {
 
   /// Whether a thread that waits on this core should lend it now.
   [[nodiscard]] bool wants(unsigned core, Instant now) const {
+    return (is_open_to(core, now) || has_busy_lanes(now)) && can_borrow(core);
+  }
+  /// Whether a brief loan of this core would run the engine now.
+  [[nodiscard]] bool would_lead_on(unsigned core, Instant now) const {
+    return is_open_to(core, now) && can_borrow(core) && !is_contended(core, now);
+  }
+  [[nodiscard]] bool can_borrow(unsigned core) const {
     if (!has_traffic.load(std::memory_order_relaxed)) return false;
-    if (!is_open_to(core, now) && !has_busy_lanes(now)) return false;
     const std::uint32_t state = on(core).state.load(std::memory_order_relaxed);
     return state == PollingThread::asleep || state == PollingThread::ready;
   }
@@ -64,6 +93,10 @@ struct LendingBoard {
   std::atomic<int> rank_niceness;
   /// False once polling has been in vain for a while.
   std::atomic<bool> has_traffic;
+  /// The last round has left something that must not wait for a timer.
+  std::atomic<bool> is_unfinished;
+  /// Until then the work bell is worth a look. Later the control thread sleeps on the sockets.
+  std::atomic<Instant> rings_until;
   /// The one core that runs the engine, or has been asked to.
   std::atomic<unsigned> claimant;
   std::atomic<Instant> claim_ends_at;

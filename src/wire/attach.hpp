@@ -74,12 +74,15 @@ struct AttachReply {
 };
 
 enum class ReplyDescriptor : std::uint8_t {
-  doorbell,  ///< An eventfd that wakes the agent.
-  agent,     ///< The agent's process handle.
-  table,     ///< A memory file with the encoded JobTable.
-  lending,   ///< Read-only shared memory that holds the LendingBoard.
-  pipes,     ///< From here on, two for each courier: the one that it writes, and the one that it
-             ///< reads.
+  doorbell,      ///< An eventfd that wakes the agent.
+  agent,         ///< The agent's process handle.
+  table,         ///< A memory file with the encoded JobTable.
+  lending,       ///< Read-only shared memory that holds the LendingBoard.
+  command_flag,  ///< Shared memory that holds the CommandFlag.
+  /// An epoll that tells one of the ranks, once, whenever the agent has a descriptor to read.
+  work_bell,
+  /// From here on, two for each courier: the one that it writes, and the one that it reads.
+  pipes,
 };
 
 inline constexpr std::string_view rank_purpose = "attach: rank";

@@ -117,6 +117,36 @@ TEST_F(LentCores, NothingIsHeldBackOnceTheRankHasItsCoreAgain) {
   EXPECT_EQ(rounds_under_lock, rounds);
 }
 
+TEST_F(LentCores, ABriefLoanEndsByItselfWithNothingHeldBack) {
+  has_operations = false;
+  channel.loans.cores.insert(first);
+  channel.loans.brief_cores.insert(first);
+  await([&] {
+    threads.note_traffic(Clock::now());
+    if (rounds > 0) return true;
+    ipc::begin_sleep(channel.rank_asleep, 0);
+    ipc::wake_all_on(board.on(first).state);
+    return false;
+  });
+  await([&] { return channel.rank_asleep == 0 || board.on(first).state == State::asleep; });
+  EXPECT_TRUE(board.has_traffic);
+  EXPECT_FALSE(holds_something_back);
+}
+
+TEST_F(LentCores, TheWorkBellTellsOneRankOfAnEventAndLeavesItToTheAgent) {
+  const Descriptor socket = os::make_doorbell();
+  poller.watch(socket, EPOLLIN, {os::Source::control});
+  std::array<epoll_event, 1> events{};
+  const auto has_rung = [&] {
+    return ::epoll_wait(lenders.work_bell().get(), events.data(), 1, 0) == 1;
+  };
+  EXPECT_FALSE(has_rung());
+  os::ring(socket);
+  EXPECT_TRUE(has_rung());
+  EXPECT_FALSE(has_rung());
+  EXPECT_EQ(poller.wait(events, 0ns).size(), 1);
+}
+
 TEST_F(LentCores, PollingInVainEndsThoughTheLoanDoesNot) {
   has_operations = false;
   lend_until(first, [&] { return !board.has_traffic; });

@@ -143,14 +143,13 @@ int wait_all(std::size_t count, MPI_Request* requests, MPI_Status* statuses) {
 /// It too reports a failure while other requests are pending.
 int test_all(std::size_t count, MPI_Request* requests, int* over, MPI_Status* statuses) {
   const std::span all(requests, count);
+  if (std::ranges::any_of(all, is_pending)) opal_progress();
   *over = std::ranges::none_of(all, is_pending) ? 1 : 0;
   if (*over != 0) return wait_all(count, requests, statuses);
   const bool may_have_failed =
       Messenger::instance->has_failed_any() || Messenger::instance->companion != nullptr;
-  if (!may_have_failed || std::ranges::find(all, Standing::failed, standing_of) == all.end()) {
-    opal_progress();
+  if (!may_have_failed || std::ranges::find(all, Standing::failed, standing_of) == all.end())
     return OMPI_SUCCESS;
-  }
   if (FortranWait::current != nullptr) {
     FortranWait::current->has_pending = true;
     *over = 1;
@@ -193,11 +192,11 @@ int test_any(int count, MPI_Request* requests, int* index, int* over, MPI_Status
   const std::span all(requests, count);
   *over = 1;
   if (std::ranges::none_of(all, is_active)) return report_nothing(index, status);
+  if (std::ranges::none_of(all, is_over)) opal_progress();
   const auto found = std::ranges::find_if(all, is_over);
   if (found == all.end()) {
     *over = 0;
     *index = MPI_UNDEFINED;
-    opal_progress();
     return MPI_SUCCESS;
   }
   *index = static_cast<int>(found - all.begin());

@@ -181,6 +181,9 @@ class Attempt {
     made_.doorbell = descriptor(wire::ReplyDescriptor::doorbell);
     made_.agent = descriptor(wire::ReplyDescriptor::agent);
     made_.lending_file = descriptor(wire::ReplyDescriptor::lending);
+    made_.flag_file = descriptor(wire::ReplyDescriptor::command_flag);
+    if (made_.reply.cores == wire::CoreLayout::full)
+      made_.work_bell = descriptor(wire::ReplyDescriptor::work_bell);
     auto table =
         read_memory_file(descriptor(wire::ReplyDescriptor::table)).and_then(wire::JobTable::decode);
     if (!table) return lasting(table.error());
@@ -235,19 +238,22 @@ void Attachment::retire() {
   guard = {};
   socket = {};
   doorbell = {};
+  work_bell = {};
   agent = {};
 }
 
 Outcome<ChannelView> ChannelView::of(const Attachment& first) {
   auto channel = Mapping::of_shared_memory(first.channel_file);
   if (!channel) return tl::unexpected(channel.error());
+  auto flag = Mapping::of_shared_memory(first.flag_file);
+  if (!flag) return tl::unexpected(flag.error());
   return Mapping::for_reading(first.lending_file).map([&](Mapping lending) {
-    return ChannelView(std::move(*channel), std::move(lending));
+    return ChannelView(std::move(*channel), std::move(lending), std::move(*flag));
   });
 }
 
-ChannelView::ChannelView(Mapping mapping, Mapping lending)
-    : mapping_(std::move(mapping)), lending_(std::move(lending)) {
+ChannelView::ChannelView(Mapping mapping, Mapping lending, Mapping flag)
+    : mapping_(std::move(mapping)), lending_(std::move(lending)), flag_(std::move(flag)) {
   keep_private();
 }
 
@@ -261,12 +267,13 @@ void ChannelView::switch_to(const Attachment& next) {
   };
   replace(mapping_.bytes(), PROT_READ | PROT_WRITE, next.channel_file);
   replace(lending_.bytes(), PROT_READ, next.lending_file);
+  replace(flag_.bytes(), PROT_READ | PROT_WRITE, next.flag_file);
   keep_private();
 }
 
 /// Neither a forked child nor a core dump gets the channel.
 void ChannelView::keep_private() {
-  for (const ByteSpan bytes : {mapping_.bytes(), lending_.bytes()}) {
+  for (const ByteSpan bytes : {mapping_.bytes(), lending_.bytes(), flag_.bytes()}) {
     for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP})
       ::madvise(bytes.data(), bytes.size(), advice);
   }

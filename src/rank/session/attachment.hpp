@@ -29,9 +29,11 @@ struct Attachment {
   std::unique_ptr<PinNotice> pin_notice;
   Descriptor channel_file;  ///< Open until the session has mapped it too.
   Descriptor lending_file;  ///< Likewise.
+  Descriptor flag_file;     ///< Likewise.
   Mapping guard;
   Descriptor socket;
   Descriptor doorbell;
+  Descriptor work_bell;  ///< Kept only where cores are lent.
   Descriptor agent;
   wire::AttachReply reply;
   wire::JobTable table;
@@ -41,7 +43,7 @@ struct Attachment {
 
 /// The session's own mapping of its current channel. Threads poll it without a lock, so it could
 /// never be unmapped safely. Instead, each agent's channel takes the addresses of the one before.
-/// The same goes for the agent's lending board.
+/// The same goes for the agent's lending board and its command flag.
 class ChannelView {
  public:
   static Outcome<ChannelView> of(const Attachment& first);
@@ -55,13 +57,17 @@ class ChannelView {
   [[nodiscard]] const ipc::LendingBoard& lending_board() const {
     return *reinterpret_cast<const ipc::LendingBoard*>(lending_.bytes().data());
   }
+  [[nodiscard]] ipc::CommandFlag& command_flag() const {
+    return *reinterpret_cast<ipc::CommandFlag*>(flag_.bytes().data());
+  }
 
  private:
-  ChannelView(Mapping mapping, Mapping lending);
+  ChannelView(Mapping mapping, Mapping lending, Mapping flag);
   void keep_private();
 
   Mapping mapping_;
   Mapping lending_;
+  Mapping flag_;
 };
 
 struct AttachFailure {

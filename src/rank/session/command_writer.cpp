@@ -13,6 +13,7 @@ bool CommandWriter::flush() {
 
 void CommandWriter::wake_agent(ipc::AgentState from) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (from == ipc::AgentState::asleep) flag_.raise();
   if (channel_.agent_state.load(std::memory_order_relaxed) == from &&
       channel_.agent_state.compare_exchange_strong(from, ipc::AgentState::awake)) [[unlikely]] {
     ::eventfd_write(doorbell_.get(), 1);

@@ -13,8 +13,8 @@ namespace orrery::rank {
 /// It is used under the session's lock.
 class CommandWriter {
  public:
-  CommandWriter(ipc::Channel& channel, const Descriptor& doorbell)
-      : channel_(channel), doorbell_(doorbell), ring_(channel.commands) {}
+  CommandWriter(ipc::Channel& channel, ipc::CommandFlag& flag, const Descriptor& doorbell)
+      : channel_(channel), flag_(flag), doorbell_(doorbell), ring_(channel.commands) {}
 
   /// Whether a command of that length would go straight into the ring.
   bool has_room(std::size_t length) {
@@ -52,6 +52,7 @@ class CommandWriter {
   void queue(ByteView command, ByteView payload);
 
   ipc::Channel& channel_;
+  ipc::CommandFlag& flag_;
   const Descriptor& doorbell_;
   ipc::RingWriter ring_;
   core::PairRings* pairs_ = nullptr;

@@ -11,6 +11,8 @@ constexpr int most_yields = 8;
 /// After a yield this long the agent has been using the core, and a sleep would only cost a
 /// wake-up.
 constexpr Duration shortest_use = 10us;
+/// A rank takes its turn at the work of a busy machine, and leaves the rest to the next.
+constexpr Duration longest_brief_loan = 50us;
 
 }  // namespace
 
@@ -41,6 +43,13 @@ void CoreLoan::rest(std::uint32_t sleep, Duration nap, bool may_yield) {
     }
   }
   sleep_on_channel(channel_, sleep, std::max(end - Clock::now(), 0ns));
+}
+
+void CoreLoan::lend_briefly(std::uint32_t sleep) {
+  channel_.loans.brief_cores.insert(core_);
+  const Instant now = Clock::now();
+  yield_while(sleep, now, now + longest_brief_loan);
+  channel_.loans.brief_cores.erase(core_);
 }
 
 void CoreLoan::wake_polling_thread() const {

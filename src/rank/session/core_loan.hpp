@@ -20,6 +20,8 @@ class CoreLoan {
 
   /// Gives up the core while `rank_asleep` holds `sleep`, for `nap` at most.
   void rest(std::uint32_t sleep, Duration nap, bool may_yield);
+  /// The same, but only until the agent finds no work, and without ever sleeping.
+  void lend_briefly(std::uint32_t sleep);
 
  private:
   void wake_polling_thread() const;

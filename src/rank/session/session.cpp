@@ -129,6 +129,7 @@ void Session::use(Attachment& attachment) {
   attachment_.table = {};
   attachment_.channel_file = {};
   attachment_.lending_file = {};
+  attachment_.flag_file = {};
 }
 
 void Session::meet_itself() {

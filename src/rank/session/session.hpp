@@ -379,7 +379,7 @@ class Session final : ReportSink, TaskSink {
   ChannelView channel_;
 
   alignas(cache_line_bytes) SessionLock lock_{channel_->progress_wanted};
-  CommandWriter commands_{*channel_, attachment_.doorbell};
+  CommandWriter commands_{*channel_, channel_.command_flag(), attachment_.doorbell};
   RequestTable requests_;
   std::size_t handle_count_ = 0;
   const RequestState* being_posted_ = nullptr;  ///< Nobody can be waiting for it yet.
@@ -433,7 +433,7 @@ class Session final : ReportSink, TaskSink {
   Result<> leave_result_;  ///< Under that mutex.
   ReportReader reports_{*channel_, lock_, attachment_.socket, commands_, memory_map_, *this};
   ProgressEngine progress_{parts(), *this};
-  Waits waits_{parts(), channel_.lending_board(), progress_};
+  Waits waits_{parts(), channel_, attachment_.work_bell, progress_};
   BackgroundWork background_{parts(), progress_, waits_};
   ProgressThread progress_thread_{*channel_};
   Watchdog watchdog_;

@@ -1,17 +1,17 @@
 #include "rank/session/waits.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/epoll.h>
 
-#include "rank/session/poll_policy.hpp"
 #include "rank/session/wait_policy.hpp"
 
 namespace orrery::rank {
 namespace {
 
+/// Where the kernel places the ranks, a neighbour that has a core answers within this.
 constexpr Duration patience_with_neighbour = 50us;
-/// In a collective, that neighbour may itself be waiting for other machines.
-constexpr Duration patience_in_task = 400us;
-constexpr Duration patience_with_sockets = 2ms;
+/// A look is a system call, so a pass of tests over many requests makes only one in this time.
+constexpr Duration time_between_looks_at_bell = 1us;
 
 /// Where the kernel places the ranks, the one that a thread waits for may need its core. A yield
 /// is far cheaper than a wake-up through the agent, unless the core goes to a thread that computes.
@@ -56,15 +56,21 @@ bool Waits::spin_then_sleep(const std::function<bool()>& holds, const Deadline& 
   Instant now = start;
   const absl::Cleanup count_wait = [&] { channel_.add_wait(now - start); };
   WaitPolicy policy(now, layout_.load(std::memory_order_relaxed));
+  const bool has_own_core = layout() != wire::CoreLayout::unknown;
   std::optional<CoreOffer> offer;
   for (; !deadline.passed(now); now = Clock::now()) {
     const unsigned core = ::sched_getcpu();
     const Move move = policy.next(now);
-    const bool keeps_core = awaits_neighbour(now - start);
-    if (keeps_core) offer.reset();
-    const bool lends =
-        !keeps_core && board_.wants(core, now) && (policy.offers_core() || has_unread_commands());
-    if (!offer && !keeps_core && (lends || policy.offers_core())) {
+    const bool keeps_core =
+        has_own_core ? watches_short_cut() && (move == Move::spin || reports_.has_transfers() ||
+                                               (move == Move::yield && !board_.has_busy_lanes(now)))
+                     : keeps_shared_core(now - start);
+    const bool holds_on =
+        keeps_core && (move == Move::spin || !has_own_core || reports_.has_transfers());
+    if (holds_on) offer.reset();
+    const bool lends = !keeps_core && board_.wants(core, now) &&
+                       (policy.offers_core() || command_flag_.is_raised());
+    if (!offer && !holds_on && (lends || policy.offers_core())) {
       offer.emplace(channel_.waiting_cores);
       if (!lends || board_.is_contended(core, now)) end_batching();
     }
@@ -72,8 +78,9 @@ bool Waits::spin_then_sleep(const std::function<bool()>& holds, const Deadline& 
       sleep_unless(holds, std::min(nap, deadline.left(now)), move != Move::sleep);
       now = Clock::now();
       policy.note_loan();
-    } else if (!keeps_core && move == Move::yield &&
-               policy.should_yield(board_.is_ready_on(core))) {
+    } else if (keeps_core && serve_agent(now)) {
+      policy.note_loan();
+    } else if (!holds_on && move == Move::yield && policy.should_yield(board_.is_ready_on(core))) {
       std::this_thread::yield();
     }
     for (int spin = 0; spin < spins_per_look_at_clock; ++spin) {
@@ -84,58 +91,49 @@ bool Waits::spin_then_sleep(const std::function<bool()>& holds, const Deadline& 
   return holds();
 }
 
-/// A thread that tests in a loop is waiting too, and so lends its core now and then.
 bool Waits::test(const std::function<bool()>& holds) {
-  constinit thread_local PollPolicy policy;
-  constinit thread_local std::uint64_t activity_seen = 0;
-  if (holds()) {
-    policy.note_hit();
-    return true;
-  }
-  if (layout_.load(std::memory_order_relaxed) == wire::CoreLayout::spare || !policy.count_miss())
+  return holds() || (layout() == wire::CoreLayout::full && serve_agent(Clock::now()) && holds());
+}
+
+bool Waits::serve_agent(Instant now) {
+  if (sleeps_in_waits || !board_.would_lead_on(::sched_getcpu(), now)) return false;
+  if (!command_flag_.is_raised() && !board_.is_unfinished.load(std::memory_order_relaxed) &&
+      !has_bell_rung(now)) {
     return false;
-  const Instant now = Clock::now();
-  if (!policy.should_lend(now) || awaits_neighbour(policy.length_of_streak())) return false;
-  // The loop may post too, or wait for something else than this test looks at.
-  const std::uint64_t news_before = progress_.news();
+  }
   Lock held(lock_);
-  const std::uint64_t activity = news_before * wire::request_limit + requests_.in_use();
+  const std::uint32_t sleep = ipc::begin_sleep(channel_.rank_asleep, ++sleep_ticket_);
   held.unlock();
-  if (std::exchange(activity_seen, activity) != activity) return false;
-  if (!board_.wants(::sched_getcpu(), now)) {
-    if (policy.length_of_streak() < PollPolicy::loan_time) return false;
-    const CoreOffer offer(channel_.waiting_cores);
-    end_batching();
-    std::this_thread::yield();
-    policy.note_absence(Clock::now());
-    return false;
-  }
-  const CoreOffer offer(channel_.waiting_cores);
-  sleep_unless([&] { return holds() || progress_.news() != news_before; }, PollPolicy::loan_time,
-               true);
-  policy.note_end_of_loan(Clock::now());
-  if (!holds()) return false;
-  policy.note_hit();
+  CoreLoan(channel_, board_).lend_briefly(sleep);
   return true;
 }
 
-/// A lender hears of a message some microseconds late. Its partner then waits long enough to lend
-/// too, and so the two would keep each other slow.
-bool Waits::awaits_neighbour(Duration waited) {
-  if (reports_.has_transfers()) return true;
-  const bool has_own_core = layout_.load(std::memory_order_relaxed) != wire::CoreLayout::unknown;
-  const Task::Awaited awaited = tasks_.awaited();
-  if (awaited == Task::Awaited::agent) return false;
-  if (has_own_core && reports_.sockets().is_in_use() && reports_.expects_neighbour())
-    return waited < patience_with_sockets;
-  if (tasks_.has_polled()) {
-    return !has_unread_commands() &&
-           (has_own_core ? waited < patience_in_task : try_to_yield(waited));
+bool Waits::has_bell_rung(Instant now) {
+  if (now >= board_.rings_until.load(std::memory_order_relaxed) ||
+      now < next_look_at_bell_.load(std::memory_order_relaxed)) {
+    return false;
   }
-  if (!reports_.expects_neighbour()) return false;
-  if (has_own_core && awaited == Task::Awaited::peers) return waited < patience_in_task;
+  const Lock held(lock_, std::try_to_lock);
+  if (!held) return false;
+  next_look_at_bell_.store(now + time_between_looks_at_bell, std::memory_order_relaxed);
+  epoll_event event;
+  return ::epoll_wait(work_bell_.get(), &event, 1, 0) > 0;
+}
+
+/// A lender hears of such a message some microseconds late. Its partner then waits long enough to
+/// lend too, and so the two would keep each other slow.
+bool Waits::watches_short_cut() const {
+  if (reports_.has_transfers()) return true;
+  return tasks_.awaited() != Task::Awaited::agent &&
+         (tasks_.has_polled() || reports_.expects_neighbour());
+}
+
+bool Waits::keeps_shared_core(Duration waited) {
+  if (!watches_short_cut()) return false;
+  if (reports_.has_transfers()) return true;
+  if (tasks_.has_polled()) return !has_unread_commands() && try_to_yield(waited);
   if (waited < patience_with_neighbour) return true;
-  if (!has_own_core) reports_.note_vain_wait();
+  reports_.note_vain_wait();
   return false;
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "rank/api/deadline.hpp"
+#include "rank/session/attachment.hpp"
 #include "rank/session/core_loan.hpp"
 #include "rank/session/progress_engine.hpp"
 #include "rank/session/wait_meter.hpp"
@@ -14,14 +15,16 @@ namespace orrery::rank {
 /// Any thread may call it, without the session's lock.
 class Waits {
  public:
-  Waits(const SessionParts& parts, const ipc::LendingBoard& board, ProgressEngine& progress)
+  Waits(const SessionParts& parts, const ChannelView& view, const Descriptor& work_bell,
+        ProgressEngine& progress)
       : channel_(parts.channel),
         lock_(parts.lock),
         commands_(parts.commands),
-        requests_(parts.requests),
         reports_(parts.reports),
         tasks_(parts.tasks),
-        board_(board),
+        board_(view.lending_board()),
+        command_flag_(view.command_flag()),
+        work_bell_(work_bell),
         progress_(progress) {}
 
   /// Makes progress until `condition`, which may read only what is atomic. Returns whether it held.
@@ -85,25 +88,31 @@ class Waits {
   }
   bool spin_then_sleep(const std::function<bool()>& holds, const Deadline& deadline, Duration nap);
   bool test(const std::function<bool()>& holds);
+  /// Runs the engine on the calling thread's core, if it has work and nobody else does that.
+  bool serve_agent(Instant now);
+  bool has_bell_rung(Instant now);
+  /// Whether the end of a wait is likely to come past the agent, where only this thread can see it.
+  [[nodiscard]] bool watches_short_cut() const;
+  bool keeps_shared_core(Duration waited);
   bool has_unread_commands();
-  /// Whether a thread that has waited so long should still keep its core for a pair ring.
-  bool awaits_neighbour(Duration waited);
   void end_batching();
   void sleep_unless(const std::function<bool()>& holds, Duration nap, bool may_yield);
 
   ipc::Channel& channel_;
   SessionLock& lock_;
   CommandWriter& commands_;
-  const RequestTable& requests_;
   ReportReader& reports_;
   TaskQueue& tasks_;
   const ipc::LendingBoard& board_;
+  const ipc::CommandFlag& command_flag_;
+  const Descriptor& work_bell_;  ///< The present agent's, under the lock.
   ProgressEngine& progress_;
   std::atomic<wire::CoreLayout> layout_{};
   WaitTracer wait_tracer_{lock_, commands_, reports_.traces()};
   WaitMeter wait_meter_{channel_.waits};
 
   alignas(cache_line_bytes) std::atomic<std::uint32_t> waiting_threads_ = 0;
+  std::atomic<Instant> next_look_at_bell_;
   std::uint32_t sleep_ticket_ = 0;  ///< Under the lock.
 };
 
