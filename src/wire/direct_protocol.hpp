@@ -16,7 +16,7 @@ namespace orrery::wire {
 
 /// An endpoint has this many places for connections, whatever the size of the job.
 inline constexpr std::size_t direct_limit = 32;
-inline constexpr std::uint32_t direct_payload_limit = payload_limit;
+inline constexpr std::uint32_t direct_payload_limit = 512 * kibibyte;
 
 /// Names a message among all that the direct connections between two agents carry.
 struct DirectNumber {
@@ -58,11 +58,11 @@ struct DirectMarks {
   DirectMark confirmed;  ///< The last outgoing one whose send the endpoint has let succeed.
 };
 
-/// The latest sends that an endpoint has written to one connection, in the memory that it shares
+/// The latest sends that an endpoint has given to one connection, in the memory that it shares
 /// with its agent. An entry stays as it is until its send has been confirmed or has completed.
 class KeptSends {
  public:
-  static constexpr std::size_t capacity = 64;
+  static constexpr std::size_t capacity = 256;
 
   /// For the endpoint, before it writes the message.
   void add(const SendCommand& command) {

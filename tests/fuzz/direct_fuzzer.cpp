@@ -50,8 +50,8 @@ struct Rank final : core::MatcherHost, core::PairHost, core::DirectHost {
                               .request = {++requests},
                               .peer = peer,
                               .buffer = {page_bytes, payload.size()}};
-    direct.end_burst();
-    if (direct.send(command, payload)) {
+    if (requests % 7 == 0) direct.end_burst({});
+    if (direct.send(command, payload, {})) {
       kept.insert(command.request);
     } else {
       require(kept.empty(), "no message passes one that is kept");
@@ -112,12 +112,13 @@ void run(Input input) {
       case 0:
       case 1:
       case 2:
-        other_end->write({.count = taken.count() + input.among({1U, 1U, 2U, 0U}),
-                          .acknowledged = input.below<std::uint32_t>(16),
-                          .declined = input.below<std::uint32_t>(64),
-                          .wants_answer = input.one_in(2),
-                          .context = {input.below<std::uint32_t>(4) << 30}},
-                         some_payload(input));
+        other_end->add({.count = taken.count() + input.among({1U, 1U, 2U, 0U}),
+                        .acknowledged = input.below<std::uint32_t>(16),
+                        .declined = input.below<std::uint32_t>(64),
+                        .wants_answer = input.one_in(2),
+                        .context = {input.below<std::uint32_t>(4) << 30}},
+                       some_payload(input));
+        other_end->flush();
         break;
       case 3:
       case 4: rank.send(some_payload(input), rank.requests % 2 == 0); break;

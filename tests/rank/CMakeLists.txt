@@ -154,7 +154,7 @@ conformance(fault.pair.DeadReceiver.late_watchdog FaultOfPair.DeadReceiver* LAUN
 foreach(fault Death LostAgent Pauses)
   fault_conformance(fault.Strided${fault} FaultInStrided.${fault}* 2 2)
 endforeach()
-foreach(fault PausedAgents Damage Reset Cut LastBarrier LongSteps StoppedSender StoppedReceiver DyingPeer Leave LongStop Shortage)
+foreach(fault PausedAgents Held Damage Reset Cut LastBarrier LongSteps StoppedSender StoppedReceiver DyingPeer Leave LongStop Shortage)
   fault_conformance(fault.direct.${fault} FaultOfDirect.${fault}* 2 1)
 endforeach()
 foreach(call AProbe AClaim ACancel)

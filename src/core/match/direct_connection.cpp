@@ -37,13 +37,20 @@ DirectConnection::DirectConnection(Parts parts, wire::DirectMarks& marks,
       taken_(opened.count),
       stream_(parts.sockets, opened) {}
 
-bool DirectConnection::try_to_send(const wire::SendCommand& command, ByteView payload) {
+bool DirectConnection::try_to_send(const wire::SendCommand& command, ByteView payload,
+                                   DirectPolicy::Place place) {
   if (pause_ > 0) {
     --pause_;
     return false;
   }
-  if (!was_last_counted_ || has_repeats() || kept_.size() == most_kept || !stream_.takes_record() ||
-      !parts_.policy.try_to_take_window(payload.size())) {
+  if (!was_last_counted_ || has_repeats() || kept_.size() == most_kept) return false;
+  DirectPolicy& policy = parts_.policy;
+  // The thread that takes a collective's step may be one that never waits.
+  const bool may_hold = policy.may_hold() && command.context.value < wire::private_contexts;
+  if (has_unwritten() && (!may_hold || place == DirectPolicy::Place::first)) write_held();
+  const bool must_wait = has_unwritten() || !has_room_for(payload.size());
+  if (must_wait && !(may_hold && policy.fits_half_window(payload.size()))) {
+    policy.note_lack_of_window(payload.size());
     return false;
   }
   // Without a gap, no two of those that are kept share an entry of the KeptSends.
@@ -51,17 +58,30 @@ bool DirectConnection::try_to_send(const wire::SendCommand& command, ByteView pa
   kept_.push_back(command);
   kept_.back().direct = {.count = ++sent_, .place = opened_.place, .is_repeat = 1};
   parts_.host.kept_sends(opened_.place).add(kept_.back());
-  kept_bytes_ += payload.size();
+  unwritten_.push_back(payload);
   is_spent_ |= sent_ >= last_count;
   is_awaited_ |= command.buffered == 0;
-  write({.count = sent_,
-         .wants_answer =
-             command.buffered == 0 || kept_.size() == most_kept / 2 || kept_bytes_ > lazy_bytes,
+  if (!may_hold || place == DirectPolicy::Place::first) write_held();
+  return true;
+}
+
+void DirectConnection::write_held() {
+  std::size_t count = 0;
+  for (; count < unwritten_.size() && has_room_for(unwritten_[count].size()); ++count) {
+    const std::size_t index = written() + count;
+    const wire::SendCommand& command = kept_[index];
+    parts_.policy.take_window(command.buffer.length);
+    kept_bytes_ += command.buffer.length;
+    add({.count = command.direct.count,
+         .wants_answer = command.buffered == 0 || index + 1 == most_kept / 2 ||
+                         kept_bytes_ > lazy_bytes || parts_.policy.is_window_half_full(),
          .context = command.context,
          .tag = command.tag,
          .immediate = command.immediate},
-        payload);
-  return true;
+        unwritten_[count]);
+  }
+  unwritten_.erase(unwritten_.begin(), unwritten_.begin() + count);
+  stream_.flush();
 }
 
 void DirectConnection::send_through_agent(wire::SendCommand& command, bool is_counted) {
@@ -88,7 +108,8 @@ void DirectConnection::ask_for_answer() {
   if (kept_.empty()) return;
   for (wire::SendCommand& command : kept_) command.buffered = 0;
   is_awaited_ = true;
-  if (stream_.takes_record()) write({.wants_answer = 1}, {});
+  write_held();
+  if (stream_.takes_record()) write_bare(true);
 }
 
 std::size_t DirectConnection::poll(Instant now, std::size_t most) {
@@ -102,7 +123,8 @@ std::size_t DirectConnection::poll(Instant now, std::size_t most) {
     if (!take_message(*incoming, now)) break;
     stream_.pop();
   }
-  if (is_awaited_) {
+  if (has_unwritten()) write_held();
+  if (is_awaited_ || has_unwritten()) {
     if (!awaited_since_) awaited_since_ = now;
     const Duration for_bytes = patience_for_bytes(parts_.policy, kept_.back().context);
     if (now - *awaited_since_ > patience + opened_.round_trip + for_bytes) {
@@ -115,7 +137,7 @@ std::size_t DirectConnection::poll(Instant now, std::size_t most) {
 }
 
 void DirectConnection::answer() {
-  if (owes_answer_ && stream_.takes_record()) write({}, {});
+  if (owes_answer_ && stream_.takes_record()) write_bare(false);
 }
 
 bool DirectConnection::tick() {
@@ -137,17 +159,22 @@ void DirectConnection::close() {
   parts_.policy.note_closing(peer(), successes_);
 }
 
-void DirectConnection::write(wire::DirectRecord record, ByteView payload) {
+void DirectConnection::write_bare(bool wants_answer) {
+  add({.wants_answer = wants_answer}, {});
+  stream_.flush();
+}
+
+void DirectConnection::add(wire::DirectRecord record, ByteView payload) {
   record.acknowledged = taken_;
   record.declined = declined_;
   owes_acknowledgement_ = owes_answer_ = false;
-  stream_.write(record, payload);
+  stream_.add(record, payload);
 }
 
 /// It does no harm to take the same answer twice.
 void DirectConnection::take_answer(const wire::DirectRecord& record) {
   std::size_t count = 0;
-  while (count < kept_.size() && kept_[count].direct.count <= record.acknowledged) ++count;
+  while (count < written() && kept_[count].direct.count <= record.acknowledged) ++count;
   // Once the agent has sealed the mark, it may have told the peer that these sends have failed.
   if (count > 0 && marks_.confirmed.try_to_raise(confirmed_, kept_[count - 1].direct.count)) {
     confirmed_ = kept_[count - 1].direct.count;
@@ -205,11 +232,12 @@ void DirectConnection::repeat() {
 }
 
 void DirectConnection::forget_kept(std::size_t count, bool is_acknowledged) {
-  for (const wire::SendCommand& command : std::span{kept_}.first(count)) {
+  for (const wire::SendCommand& command : std::span{kept_}.first(std::min(count, written()))) {
     kept_bytes_ -= command.buffer.length;
     parts_.policy.give_back_window(command.buffer.length, is_acknowledged);
   }
   kept_.erase(kept_.begin(), kept_.begin() + count);
+  if (kept_.empty()) unwritten_.clear();
   is_awaited_ = std::ranges::count(kept_, 0, &wire::SendCommand::buffered) > 0;
   awaited_since_.reset();
   ticks_without_progress_ = 0;

@@ -1,10 +1,11 @@
 // One endpoint's end of a direct connection.
 //
-//   send --> written, and kept --> acknowledged: the send succeeds
+//   send --> kept, and written at once or later --> acknowledged: the send succeeds
 //     |            | any doubt
 //     v            v
 //   the agent <- repeated
 //
+// A message may be held unwritten until its burst ends, or until the window has room for it.
 // Nothing ever fails here. A late acknowledgement, a message that the receiver declines, a cancel
 // and a closing are all doubts. So is a later message that has to go through the agent, because it
 // must not pass those that are kept. The next direct message then waits for it at the receiver.
@@ -35,11 +36,17 @@ class DirectConnection {
   /// If so, the owner calls `close`.
   [[nodiscard]] bool is_spent() const { return is_spent_ || stream_.is_broken(); }
   /// Whether `poll` has something to do even if nothing arrives.
-  [[nodiscard]] bool is_busy() const { return is_awaited_ || !stream_.takes_record(); }
+  [[nodiscard]] bool is_busy() const {
+    return is_awaited_ || has_unwritten() || !stream_.takes_record();
+  }
   [[nodiscard]] bool owes_answer() const { return owes_answer_; }
 
+  [[nodiscard]] bool has_unwritten() const { return !unwritten_.empty(); }
+
   /// For a message that suits the connection. False if the caller has to submit the command.
-  bool try_to_send(const wire::SendCommand& command, ByteView payload);
+  bool try_to_send(const wire::SendCommand& command, ByteView payload, DirectPolicy::Place place);
+  /// Writes as many of the messages that are held as there is room for.
+  void write_held();
   /// For a command that the caller is about to submit. Only if it `is_counted` may the next message
   /// go directly.
   void send_through_agent(wire::SendCommand& command, bool is_counted);
@@ -66,7 +73,12 @@ class DirectConnection {
  private:
   static constexpr std::size_t most_kept = wire::KeptSends::capacity;
 
-  void write(wire::DirectRecord record, ByteView payload);
+  [[nodiscard]] std::size_t written() const { return kept_.size() - unwritten_.size(); }
+  [[nodiscard]] bool has_room_for(std::size_t length) const {
+    return stream_.takes_record() && parts_.policy.has_window_for(length);
+  }
+  void add(wire::DirectRecord record, ByteView payload);
+  void write_bare(bool wants_answer);
   void take_answer(const wire::DirectRecord& record);
   /// False if it has to wait for an earlier message, which comes through the agent.
   bool take_message(const DirectStream::Incoming& incoming, Instant now);
@@ -84,7 +96,8 @@ class DirectConnection {
   std::uint32_t successes_ = 0;
   bool was_last_counted_ = false;
   absl::InlinedVector<wire::SendCommand, most_kept> kept_;
-  std::uint64_t kept_bytes_ = 0;
+  absl::InlinedVector<ByteView, most_kept> unwritten_;  ///< The payloads of the last of those.
+  std::uint64_t kept_bytes_ = 0;                        ///< Of the others.
   /// No message goes directly while these are unfinished. Its success would else imply theirs.
   absl::InlinedVector<wire::RequestId, most_kept> repeats_;
   bool is_awaited_ = false;  ///< Whether a thread may be waiting for one that is kept.

@@ -31,15 +31,17 @@ void DirectConnections::for_each(DirectPlaces places, Visit visit) {
 }
 
 /// It closes no connection, since the command that it counts has yet to be submitted.
-bool DirectConnections::send_to_other_machine(wire::SendCommand& command, ByteView payload) {
-  const bool is_short_burst = policy_.count_send(command.peer);
+bool DirectConnections::send_to_other_machine(wire::SendCommand& command, ByteView payload,
+                                              Instant now) {
   const std::uint64_t length = command.buffer.length;
+  const DirectPolicy::Place place_in_burst = policy_.count_send(command.peer, length, now);
+  const bool is_short_burst = place_in_burst != DirectPolicy::Place::too_late;
   const bool is_suited =
       is_short_burst && suits(command) && !policy_.prefers_agent(length, command.buffered == 0);
   if (const auto place = place_of(command.peer)) {
     DirectConnection& connection = *connections_[*place];
-    const bool is_sent =
-        is_suited && payload.size() == length && connection.try_to_send(command, payload);
+    const bool is_sent = is_suited && payload.size() == length &&
+                         connection.try_to_send(command, payload, place_in_burst);
     is_sent ? note_use() : connection.send_through_agent(command, is_short_burst);
     if (connection.is_spent()) note_use();
     review(*place);
@@ -59,6 +61,10 @@ std::optional<std::size_t> DirectConnections::place_of(wire::PeerId peer) const 
     if (const std::size_t place = std::countr_zero(places); peers_[place] == peer) return place;
   }
   return std::nullopt;
+}
+
+void DirectConnections::write_held() {
+  for_each(unwritten_, [](DirectConnection& connection, std::size_t) { connection.write_held(); });
 }
 
 void DirectConnections::ask_for_answers() {
@@ -143,7 +149,7 @@ void DirectConnections::open(const wire::DirectNotice& notice) {
 
 void DirectConnections::close(std::size_t place) {
   if (const auto connection = std::move(connections_[place])) connection->close();
-  for (DirectPlaces* places : {&open_, &unread_, &busy_, &owing_, &repeating_})
+  for (DirectPlaces* places : {&open_, &unread_, &busy_, &unwritten_, &owing_, &repeating_})
     put(*places, place, false);
   if (open_ == 0) parts_.receiver.set_direct_allowance(0);
   parts_.sockets.close(place);
@@ -159,6 +165,7 @@ void DirectConnections::close_all() {
 void DirectConnections::review(std::size_t place) {
   const DirectConnection& connection = *connections_[place];
   put(busy_, place, connection.is_busy());
+  put(unwritten_, place, connection.has_unwritten());
   put(owing_, place, connection.owes_answer());
   put(repeating_, place, connection.has_repeats());
 }

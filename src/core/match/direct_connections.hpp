@@ -24,11 +24,14 @@ class DirectConnections {
 
   /// For every SendCommand, whose buffer holds `payload` until the completion unless that is empty.
   /// False if the caller has to submit the command, as this has changed it.
-  bool send(wire::SendCommand& command, ByteView payload) {
-    return command.peer.machine != self_.machine && send_to_other_machine(command, payload);
+  bool send(wire::SendCommand& command, ByteView payload, Instant now) {
+    return command.peer.machine != self_.machine && send_to_other_machine(command, payload, now);
   }
   [[nodiscard]] bool is_connected_to(wire::PeerId peer) const { return place_of(peer).has_value(); }
-  void end_burst() { policy_.end_burst(); }
+  /// If `has_unwritten` holds after a send, the host calls `write_held` before the next wait.
+  [[nodiscard]] bool has_unwritten() const { return unwritten_ != 0; }
+  void write_held();
+  void end_burst(Instant at) { policy_.end_burst(at); }
   void forget(wire::PeerId peer) { policy_.forget(peer); }
   void note_polling_agent() { policy_.note_polling_agent(); }
   /// For a flush.
@@ -64,7 +67,7 @@ class DirectConnections {
   [[nodiscard]] bool is_busy() const { return busy_ != 0; }
 
  private:
-  bool send_to_other_machine(wire::SendCommand& command, ByteView payload);
+  bool send_to_other_machine(wire::SendCommand& command, ByteView payload, Instant now);
   [[nodiscard]] std::optional<std::size_t> place_of(wire::PeerId peer) const;
   void note_cancel(wire::RequestId request);
   void end_repeat(wire::RequestId request);
@@ -87,6 +90,7 @@ class DirectConnections {
   DirectPlaces open_ = 0;
   DirectPlaces unread_ = 0;
   DirectPlaces busy_ = 0;
+  DirectPlaces unwritten_ = 0;
   DirectPlaces owing_ = 0;
   DirectPlaces repeating_ = 0;
   std::size_t last_read_ = 0;

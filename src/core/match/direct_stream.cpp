@@ -11,23 +11,29 @@ std::uint32_t checksum_of(const wire::DirectRecord& record, std::uint32_t seed) 
 
 }  // namespace
 
-void DirectStream::write(wire::DirectRecord record, ByteView payload) {
+void DirectStream::add(wire::DirectRecord record, ByteView payload) {
   record.length = static_cast<std::uint32_t>(payload.size());
   record.payload_checksum = checksum(payload);
   record.checksum = checksum_of(record, outgoing_seed_);
-  std::size_t sent = send(bytes_of(record), payload);
-  std::size_t kept = 0;
-  for (const ByteView part : {ByteView{bytes_of(record)}, payload}) {
-    const ByteView rest = part.subspan(std::min(sent, part.size()));
-    sent -= part.size() - rest.size();
-    copy_bytes(outgoing_.data() + kept, rest);
-    kept += rest.size();
-  }
-  unsent_ = {outgoing_.data(), kept};
+  keep(bytes_of(record));
+  if (payload.size() > longest_gathered || unsent_.size() + payload.size() > most_gathered)
+    return send_with(payload);
+  keep(payload);
 }
 
-void DirectStream::flush() {
-  if (!unsent_.empty()) unsent_ = unsent_.subspan(send(unsent_, {}));
+void DirectStream::keep(ByteView bytes) {
+  std::byte* start = unsent_.empty() ? outgoing_.data() : unsent_.data();
+  copy_bytes(start + unsent_.size(), bytes);
+  unsent_ = {start, unsent_.size() + bytes.size()};
+}
+
+void DirectStream::send_with(ByteView tail) {
+  const auto count = sockets_.send(place_, unsent_, tail);
+  is_broken_ |= !count;
+  const std::size_t of_kept = std::min(count.value_or(0), unsent_.size());
+  unsent_ = unsent_.subspan(of_kept);
+  keep(tail.subspan(count.value_or(0) - of_kept));
+  is_clogged_ = !unsent_.empty();
 }
 
 /// The header is checked by itself, or a damaged length could have the stream wait for ever.
@@ -63,12 +69,6 @@ bool DirectStream::fill_to(std::size_t length) {
     may_have_more_ = read_end_ == incoming_->size();
   }
   return read_end_ - read_start_ >= length;
-}
-
-std::size_t DirectStream::send(ByteView head, ByteView tail) {
-  const auto count = sockets_.send(place_, head, tail);
-  is_broken_ |= !count;
-  return count.value_or(0);
 }
 
 }  // namespace orrery::core

@@ -11,6 +11,9 @@ namespace orrery::core {
 /// Once the connection has ended or has brought damage, it is broken, and moves nothing more.
 class DirectStream {
  public:
+  /// Copying a longer payload would take longer than a write of its own.
+  static constexpr std::size_t longest_gathered = 16 * kibibyte;
+
   /// The payload lasts until `pop`.
   struct Incoming {
     wire::DirectRecord record;
@@ -25,12 +28,14 @@ class DirectStream {
 
   [[nodiscard]] bool is_broken() const { return is_broken_; }
 
-  [[nodiscard]] bool takes_record() const { return unsent_.empty() && !is_broken_; }
-  /// Only if it `takes_record`. It fills in the length and the checksums, and keeps a copy of what
-  /// the socket has no room for.
-  void write(wire::DirectRecord record, ByteView payload);
-  /// Sends more of that copy.
-  void flush();
+  [[nodiscard]] bool takes_record() const { return !is_clogged_ && !is_broken_; }
+  /// Only if it `takes_record`. It fills in the length and the checksums, and keeps a copy of a
+  /// short record, and of what the socket has no room for.
+  void add(wire::DirectRecord record, ByteView payload);
+  /// Sends what it keeps. It follows the last `add`.
+  void flush() {
+    if (!unsent_.empty()) send_with({});
+  }
 
   /// The socket may have more to read.
   void note_arrival() { may_have_more_ = true; }
@@ -45,11 +50,13 @@ class DirectStream {
 
  private:
   static constexpr std::size_t longest = sizeof(wire::DirectRecord) + wire::direct_payload_limit;
+  static constexpr std::size_t most_gathered = 64 * kibibyte;
   using Buffer = std::array<std::byte, longest>;
 
   /// False if the next so many bytes have yet to come.
   bool fill_to(std::size_t length);
-  std::size_t send(ByteView head, ByteView tail);
+  void keep(ByteView bytes);
+  void send_with(ByteView tail);
 
   DirectSockets& sockets_;
   std::size_t place_;
@@ -59,11 +66,12 @@ class DirectStream {
   std::optional<Incoming> front_;
   std::size_t read_start_ = 0;
   std::size_t read_end_ = 0;
-  ByteView unsent_;
+  ByteSpan unsent_;
+  bool is_clogged_ = false;
   // The buffers are left uninitialized, so a pair with short messages touches only a page or two.
   std::unique_ptr<Buffer> incoming_{new (std::nothrow) Buffer};
   bool is_broken_ = !incoming_;
-  Buffer outgoing_;
+  std::array<std::byte, most_gathered + longest> outgoing_;
 };
 
 }  // namespace orrery::core

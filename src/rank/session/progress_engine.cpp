@@ -22,6 +22,18 @@ void ProgressEngine::drain_and_advance() {
   advance_due_tasks(held);
 }
 
+void ProgressEngine::end_burst() {
+  note_end_of_burst();
+  if (!reports_.holds_sends()) return;
+  const Lock held(lock_);
+  reports_.write_held_sends();
+}
+
+void ProgressEngine::note_end_of_burst() {
+  if (burst_ended_at_.load(std::memory_order_relaxed) == Instant{})
+    burst_ended_at_.store(Clock::now(), std::memory_order_relaxed);
+}
+
 void ProgressEngine::drain() {
   take_reports();
   delegate_due_tasks();
@@ -115,7 +127,7 @@ void ProgressEngine::advance_due_tasks(Lock& held, StepThread* step_thread) {
     Task* task = tasks_.take_due();
     if (task == nullptr) break;
     // The task has waited, so its next sends begin a new burst.
-    end_burst();
+    note_end_of_burst();
     if (step_thread == nullptr || !task->may_take_long() || !step_thread->try_to_take(held, *task))
       advance(held, *task);
   }

@@ -64,17 +64,18 @@ class ProgressEngine {
   [[nodiscard]] Instant transfers_advanced_at() const { return transfers_advanced_at_.load(); }
   /// A burst is the sends between two waits. See `core::DirectPolicy`.
   [[nodiscard]] bool has_burst_ended() const {
-    return has_burst_ended_.load(std::memory_order_relaxed);
+    return burst_ended_at_.load(std::memory_order_relaxed) != Instant{} && !reports_.holds_sends();
   }
-  void end_burst() { has_burst_ended_.store(true, std::memory_order_relaxed); }
+  void end_burst();
 
   // The rest is called under the lock. Those that are given it may put it down meanwhile.
 
-  /// For a send. True if that is the first of a burst.
-  bool take_end_of_burst() {
-    if (!has_burst_ended()) return false;
-    has_burst_ended_.store(false, std::memory_order_relaxed);
-    return true;
+  /// For a send. If that is the first of a burst, it gives the end of the last.
+  std::optional<Instant> take_end_of_burst() {
+    const Instant end = burst_ended_at_.load(std::memory_order_relaxed);
+    if (end == Instant{}) return std::nullopt;
+    burst_ended_at_.store({}, std::memory_order_relaxed);
+    return end;
   }
   void take_reports();
   /// The same for a thread that can't advance tasks.
@@ -102,6 +103,7 @@ class ProgressEngine {
   Duration tend_polled_tasks(bool serves_tasks);
 
  private:
+  void note_end_of_burst();
   void drain_and_advance();
   void advance_transfers();
 
@@ -115,7 +117,7 @@ class ProgressEngine {
   /// Waiting threads poll this, so it lies apart from what a post writes.
   alignas(cache_line_bytes) std::atomic<std::uint64_t> news_ = 0;
 
-  alignas(cache_line_bytes) std::atomic<bool> has_burst_ended_ = false;
+  alignas(cache_line_bytes) std::atomic<Instant> burst_ended_at_;  ///< Zero during one.
   std::atomic<Instant> next_socket_test_;
   std::atomic<Instant> transfers_advanced_at_;
   bool watches_transfers_ = false;   ///< Whether the progress thread takes short naps for them.

@@ -190,11 +190,13 @@ std::uint64_t ReportReader::ask_for_echo() {
   return echo;
 }
 
-bool ReportReader::send_directly(wire::SendCommand& command, ByteView payload, bool begins_burst) {
+bool ReportReader::send_directly(wire::SendCommand& command, ByteView payload,
+                                 std::optional<Instant> end_of_last_burst) {
   bool is_sent = false;
   run_matcher([&] {
-    if (begins_burst) direct_->end_burst();
-    is_sent = direct_->send(command, payload);
+    if (end_of_last_burst) direct_->end_burst(*end_of_last_burst);
+    is_sent = direct_->send(command, payload, Clock::now());
+    if (direct_->has_unwritten()) holds_sends_.store(true, std::memory_order_relaxed);
   });
   return is_sent;
 }

@@ -144,7 +144,14 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   }
   SocketSet& sockets() { return sockets_; }
   // These are as in DirectConnections.
-  bool send_directly(wire::SendCommand& command, ByteView payload, bool begins_burst);
+  bool send_directly(wire::SendCommand& command, ByteView payload,
+                     std::optional<Instant> end_of_last_burst);
+  /// Any thread may ask. It may also hold once they have been written.
+  [[nodiscard]] bool holds_sends() const { return holds_sends_.load(std::memory_order_relaxed); }
+  void write_held_sends() {
+    holds_sends_.store(false, std::memory_order_relaxed);
+    run_matcher([&] { direct_->write_held(); });
+  }
   std::size_t read_directly(Caller caller, Instant now);
   /// For a peer that has left, and is in no group.
   void forget(wire::PeerId peer) {
@@ -248,6 +255,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   Instant starved_at_;
   std::atomic<bool> traces_ = false;
   std::atomic<bool> has_heard_of_closing_ = false;
+  std::atomic<bool> holds_sends_ = false;
   std::atomic<bool> has_run_ = false;
   std::atomic<bool> has_farewells_ = false;
   std::vector<Context> farewells_;

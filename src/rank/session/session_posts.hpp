@@ -85,12 +85,12 @@ inline RequestState& Session::submit(const Intent& intent, Command& command, Byt
   if constexpr (std::is_same_v<Command, wire::SendCommand>) {
     const bool rides_along =
         copy.size() <= tiny_bytes && commands_.backlog_below(inline_backlog_limit);
-    const bool begins_burst = progress_.take_end_of_burst();
+    const std::optional<Instant> end_of_last_burst = progress_.take_end_of_burst();
     command.buffered = intent.buffered || intent.may_go_on_alone;
     const ByteView buffer{reinterpret_cast<const std::byte*>(command.buffer.address),
                           command.buffer.length};
     const bool has_left =
-        reports_.send_directly(command, intent.is_resident ? buffer : copy, begins_burst);
+        reports_.send_directly(command, intent.is_resident ? buffer : copy, end_of_last_burst);
     command.buffered = intent.buffered;
     request.mark = has_left ? 1 : 0;
     if (!has_left) commands_.write(bytes_of(command), rides_along ? copy : ByteView{});

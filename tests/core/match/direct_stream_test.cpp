@@ -28,8 +28,10 @@ struct Loop final : DirectSockets {
 TEST(DirectStream, TakesNoRecordOfAnotherConnection) {
   for (const std::uint32_t seed : {1, 2}) {
     Loop loop;
-    std::make_unique<DirectStream>(loop, wire::DirectNotice{.outgoing_seed = seed})
-        ->write({.count = 1}, bytes_of(seed));
+    const auto writer =
+        std::make_unique<DirectStream>(loop, wire::DirectNotice{.outgoing_seed = seed});
+    writer->add({.count = 1}, bytes_of(seed));
+    writer->flush();
     const auto reader =
         std::make_unique<DirectStream>(loop, wire::DirectNotice{.incoming_seed = 1});
     EXPECT_EQ(reader->front().has_value(), seed == 1);

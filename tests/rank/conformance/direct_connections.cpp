@@ -71,7 +71,7 @@ class FaultOfDirect : public Conformance {
 
   /// Most messages are short, some fill a socket, and a few are too long for the connection.
   static std::size_t length_of(std::uint64_t number) {
-    if (number % 131 == 130) return 300 * kibibyte;
+    if (number % 131 == 130) return (number % 2 == 0 ? 300 : 600) * kibibyte;
     return number % 17 == 16 ? number * 997 % (129 * kibibyte) : number * 31 % 600;
   }
   /// Both ranks send and receive a burst, which is seldom a long one.
@@ -129,6 +129,39 @@ TEST_F(FaultOfDirect, PausedAgentsAreNotNeeded) {
     has_come = wait_all(requests, 300ms).has_value();
     ::kill(agent, SIGCONT);
     must(wait_all(requests));
+  }
+}
+
+/// Bursts that end in a wait have the later messages of the next one held. Its sender then makes no
+/// call, or is stopped, until they have all arrived.
+TEST_F(FaultOfDirect, HeldMessagesLeaveThoughTheirSenderGoesAway) {
+  static std::atomic<bool> is_called;
+  std::signal(SIGCONT, [](int) { is_called = true; });
+  const auto send_burst = [&] {
+    for (std::uint64_t number = 0; number < 100; ++number)
+      must(group.send_buffered(other, stream_tag, one(number)));
+  };
+  const auto receive_burst = [&] {
+    for (std::uint64_t number = 0, got = 0; number < 100; ++number) {
+      must(group.receive(other, stream_tag, one(got)).wait());
+      EXPECT_EQ(got, number);
+    }
+  };
+  for (const bool stops : {false, true}) {
+    connect();
+    for (int round = 0; round < 100; ++round) {
+      self == sender ? send_burst() : receive_burst();
+      self == sender ? receive_burst() : send_burst();
+    }
+    if (self == sender) {
+      send_burst();
+      if (stops) ::raise(SIGSTOP);
+      while (!is_called.exchange(false)) std::this_thread::sleep_for(1ms);
+    } else {
+      receive_burst();
+      if (stops) await_stop(other_process);
+      ::kill(other_process, SIGCONT);
+    }
   }
 }
 

@@ -12,9 +12,13 @@ void Direct::adopt(std::uint64_t serial, const SocketHandle& socket) {
 
 bool Direct::send(wire::SendCommand& command, Operation& operation) {
   if (!world_.messages_before_connection) return false;
-  if (!has_bad_luck(3)) connections().end_burst();
+  if (!has_bad_luck(3)) {
+    connections().write_held();
+    // The application may have waited straight after its last send.
+    connections().end_burst(has_bad_luck(8) ? world_.now() : Instant{});
+  }
   command.buffered = world_.random().one_in(2) ? 1 : 0;
-  if (!connections().send(command, process_.pooled(command.buffer))) return false;
+  if (!connections().send(command, process_.pooled(command.buffer), world_.now())) return false;
   operation.has_gone_directly = true;
   world_.timeline.trace("{} has gone directly", operation);
   if (world_.random().one_in(20)) connections().ask_for_answers();
