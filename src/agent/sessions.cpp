@@ -73,8 +73,12 @@ Session::Session(Descriptor local_socket, Descriptor process_handle, Mapping cha
 bool Session::share_ring_to(const Session& receiver, const wire::PairNotice& notice) const {
   if (!receiver.channel_file || !pool_file || !receiver.takes_hand_over()) return false;
   const auto ring = create_shared_memory("orrery-pair", wire::PairRing::bytes_for(notice.capacity));
-  return ring && hand_over(notice.number, std::array{ring->get(), receiver.channel_file.get()}) &&
-         receiver.hand_over(notice.number, std::array{ring->get(), pool_file.get()});
+  if (!ring) return false;
+  std::array first{ring->get(), receiver.channel_file.get()};
+  std::array second{ring->get(), pool_file.get()};
+  // An endpoint that sends to itself reads the receiver's notice first.
+  if (&receiver == this) first.swap(second);
+  return hand_over(notice.number, first) && receiver.hand_over(notice.number, second);
 }
 
 bool Session::hand_over(std::uint64_t serial, std::span<const int> files) const {

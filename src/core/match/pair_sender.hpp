@@ -36,8 +36,9 @@ class PairSender {
     return command.synchronous == 0 && command.protocol == Protocol::automatic &&
            length <= wire::PairRing::longest_payload;
   }
+  /// An endpoint is its own neighbour too.
   [[nodiscard]] bool is_neighbour(wire::PeerId peer) const {
-    return peer.machine == self_.machine && peer != self_;
+    return peer.machine == self_.machine;
   }
 
   /// For a message that suits a ring, to a neighbour. `copy` is as for `PairWriter::write`.

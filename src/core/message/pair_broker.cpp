@@ -124,7 +124,7 @@ bool PairBroker::grant(Endpoint& sender, const wire::PairCommand& command) {
   if (environment_.tracer.recording() || environment_.settings.protocol != Protocol::automatic)
     return false;
   Endpoint* receiver = endpoints_.in(command.peer.slot);
-  if (receiver == nullptr || receiver == &sender || receiver->id != command.peer ||
+  if (receiver == nullptr || receiver->id != command.peer ||
       !receiver->session || !may_talk(sender, *receiver)) {
     return false;
   }
