@@ -142,7 +142,7 @@ bool PairReceiver::take_records(Ring& ring, std::size_t most) {
     if (record->envelope.is_chunk != 0) [[unlikely]] {
       const bool is_taken = transfers_.take_chunk(ring.source, record->envelope.tag.value,
                                                   record->envelope.immediate, record->payload);
-      if (is_taken && !ring.is_closing && is_within_allowance()) ring.reader.release();
+      if (is_taken) make_room(ring);
       continue;
     }
     if (count > 0) ring.reader.prefetch_burst(record->payload.size());
@@ -157,9 +157,15 @@ bool PairReceiver::take_records(Ring& ring, std::size_t most) {
                      .immediate = record->envelope.immediate,
                      .length = record->payload.size()},
                     record->payload);
+    if (record->payload.size() > wire::inline_limit) make_room(ring);
   }
   publish_counts();
   return found_memory;
+}
+
+/// The sender may be waiting, and can fill that room while the next record is copied.
+void PairReceiver::make_room(Ring& ring) {
+  if (!ring.is_closing && is_within_allowance()) ring.reader.release();
 }
 
 bool PairReceiver::would_take(Context context, std::size_t length) {

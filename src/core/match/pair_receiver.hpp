@@ -113,6 +113,7 @@ class PairReceiver {
   void open(const wire::PairNotice& notice);
   bool read(Ring& ring, std::size_t most = SIZE_MAX);
   bool take_records(Ring& ring, std::size_t most = SIZE_MAX);
+  void make_room(Ring& ring);
   bool is_within_allowance(std::size_t further_bytes = 0);
   void publish_counts();
   void look_ahead(const Ring& ring, std::size_t most);

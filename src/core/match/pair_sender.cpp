@@ -1,17 +1,20 @@
 #include "core/match/pair_sender.hpp"
 
-#include <bit>
-
 namespace orrery::core {
 namespace {
 
 /// Each refusal doubles the number of messages before the next request, up to this many times.
 constexpr std::uint32_t most_doublings = 8;
 
-/// A sender that never pauses would never get back to its ring. So it waits for that after so many
-/// messages, and after each doubling, up to the second number.
-constexpr std::uint32_t least_bypasses = 256;
-constexpr std::uint32_t most_bypasses = 4096;
+constexpr std::uint64_t most_bytes_before_waiting = 4 * mebibyte;
+/// The agent takes as long for a message as for so many of its bytes.
+constexpr std::uint64_t bytes_worth_a_message = kibibyte;
+/// What a message loses if it takes the way through the agent.
+constexpr Duration cost_of_agent = 20us;
+
+Duration time_to_copy(std::uint64_t bytes) {
+  return std::chrono::nanoseconds(bytes / 4);
+}
 
 constexpr std::uint64_t capacity_for_chunks = 256 * kibibyte;
 constexpr std::size_t longest_chunk = 32 * kibibyte;
@@ -20,9 +23,21 @@ constexpr std::size_t longest_chunk = 32 * kibibyte;
 
 void PairSender::give_up(wire::PeerId peer, Route route) {
   Pair& pair = *find(peer);
-  if (route == Route::behind) pair.bypasses = std::min(pair.bypasses, most_bypasses / 2) + 1;
+  if (route == Route::behind) {
+    pair.bypassed_bytes = 0;
+    pair.bytes_before_waiting = std::min(2 * pair.bytes_before_waiting, most_bytes_before_waiting);
+  }
   pair.has_overflowed |= route == Route::no_room;
   want_larger(pair);
+}
+
+/// A receiver that sends too begins to read once it has filled its own ring. One that has let this
+/// ring overflow, and has made no room since, is away.
+Duration PairSender::patience(wire::PeerId peer, Route route) const {
+  const Pair& pair = *find(peer);
+  if (route == Route::behind) return cost_of_agent + time_to_copy(pair.bypassed_bytes);
+  return pair.has_overflowed ? Duration{}
+                             : cost_of_agent + time_to_copy(pair.writer->ring().capacity());
 }
 
 void PairSender::want_larger(Pair& pair) {
@@ -31,11 +46,11 @@ void PairSender::want_larger(Pair& pair) {
 }
 
 /// A receiver that has not emptied the ring is computing, and is not waited for.
-PairSender::Route PairSender::bypass(Pair& pair) {
-  if (pair.bypasses >= least_bypasses && std::has_single_bit(pair.bypasses)) {
-    if (pair.writer->is_empty()) return Route::behind;
-  } else {
-    ++pair.bypasses;
+PairSender::Route PairSender::bypass(Pair& pair, std::size_t length) {
+  if (pair.bypassed_bytes < pair.bytes_before_waiting) {
+    pair.bypassed_bytes += bytes_worth_a_message + length;
+  } else if (pair.writer->is_empty()) {
+    return Route::behind;
   }
   want_larger(pair);
   return Route::agent;

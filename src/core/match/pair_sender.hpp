@@ -24,8 +24,8 @@ class PairSender {
   enum class Route : std::uint8_t {
     ring,     ///< The send has succeeded.
     agent,    ///< The caller submits its SendCommand.
-    no_room,  ///< The caller may try again soon. If it gives up, it calls `give_up`.
-    behind,   ///< The same, for as long as `time_to_catch_up`. Earlier messages are with the agent.
+    no_room,  ///< The caller may try again for as long as `patience`, and then calls `give_up`.
+    behind,   ///< The same. Earlier messages are with the agent.
   };
 
   PairSender(PairHost& host, wire::PeerId self, std::uint32_t messages_before_ring)
@@ -37,9 +37,7 @@ class PairSender {
            length <= wire::PairRing::longest_payload;
   }
   /// An endpoint is its own neighbour too.
-  [[nodiscard]] bool is_neighbour(wire::PeerId peer) const {
-    return peer.machine == self_.machine;
-  }
+  [[nodiscard]] bool is_neighbour(wire::PeerId peer) const { return peer.machine == self_.machine; }
 
   /// For a message that suits a ring, to a neighbour. `copy` is as for `PairWriter::write`.
   template <typename Copy>
@@ -50,11 +48,12 @@ class PairSender {
       return Route::agent;
     }
     if (!is_open(pair, command.context)) [[unlikely]] {
-      return bypass(pair);
+      return bypass(pair, payload.size());
     }
     if (!pair.writer->has_room(payload.size())) return Route::no_room;
     pair.has_overflowed = false;
-    pair.bypasses = 0;
+    pair.bypassed_bytes = 0;
+    pair.bytes_before_waiting = least_bytes_before_waiting;
     const auto outcome = pair.writer->write(
         {.context = command.context, .tag = command.tag, .immediate = command.immediate}, payload,
         copy);
@@ -62,10 +61,8 @@ class PairSender {
   }
   /// `route` is what `send` has last said.
   void give_up(wire::PeerId peer, Route route);
-  /// About as long as the agent takes for the messages that have bypassed the ring.
-  [[nodiscard]] Duration time_to_catch_up(wire::PeerId peer) const {
-    return find(peer)->bypasses * 250ns;
-  }
+  /// How long a receiver that is in the library may take to end that state.
+  [[nodiscard]] Duration patience(wire::PeerId peer, Route route) const;
   /// For a message to a neighbour that is too long for any record, but may go in chunks.
   void note_long_message(wire::PeerId peer);
   /// How long the next chunk may be. It is 0 while the ring is too full, or there is none.
@@ -100,11 +97,16 @@ class PairSender {
   }
 
  private:
+  /// A sender that never pauses would never get back to its ring. So it waits for that once so much
+  /// has gone through the agent, and after each doubling.
+  static constexpr std::uint64_t least_bytes_before_waiting = 64 * kibibyte;
+
   struct Pair {
     wire::PeerId peer;
-    std::uint32_t until_asking = 0;  ///< Counts the messages that a ring would have taken.
-    std::uint32_t refusals = 0;      ///< A ring that is closed, or can't be mapped, counts too.
-    std::uint32_t bypasses = 0;      ///< Messages in a row that have found the ring shut.
+    std::uint32_t until_asking = 0;    ///< Counts the messages that a ring would have taken.
+    std::uint32_t refusals = 0;        ///< A ring that is closed, or can't be mapped, counts too.
+    std::uint64_t bypassed_bytes = 0;  ///< Of the last messages that have found the ring shut.
+    std::uint64_t bytes_before_waiting = least_bytes_before_waiting;
     bool has_asked = false;
     bool has_overflowed = false;  ///< And the ring has taken nothing since.
     /// It starts past 0, so a new ring admits nothing until the receiver says so.
@@ -137,7 +139,7 @@ class PairSender {
   /// The message counts for `weight` of those that have to come before the pair asks.
   void want(Pair& pair, std::uint64_t capacity, std::uint32_t weight = 1);
   void want_larger(Pair& pair);
-  Route bypass(Pair& pair);
+  Route bypass(Pair& pair, std::size_t length);
   Route follow_up(Pair& pair, wire::PairWriter::Outcome outcome);
 
   PairHost& host_;

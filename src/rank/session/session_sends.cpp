@@ -16,10 +16,6 @@ constexpr Refusal over_budget{
 constexpr Refusal beyond_budget{Cause::try_again,
                                 "this message alone is longer than ORRERY_BUFFERED_BYTES"};
 
-/// A receiver that is reading makes room well within this. Once a message has gone through the
-/// agent instead, the next ones follow it without waiting.
-constexpr Duration patience_with_full_ring = 30us;
-
 bool is_short(ByteView data) {
   return data.size() <= wire::inline_limit;
 }
@@ -66,7 +62,7 @@ inline bool Session::put_into_ring(Lock& held, const Intent& intent, wire::SendC
   for (std::optional<Instant> end;;) {
     held.unlock();
     const bool is_good = end || is_usable(data, Use::read);
-    for (int count = 0; end && count < 16; ++count) spin_pause();
+    if (end) waits_.pause();
     held.lock();
     if (!is_good || !is_current(*intent.members)) return false;
     command.peer = intent.members->table.peer_of(intent.peer);
@@ -74,9 +70,7 @@ inline bool Session::put_into_ring(Lock& held, const Intent& intent, wire::SendC
     if (route == Route::ring || route == Route::agent) return route == Route::ring;
     core::PairSender& sender = reports_.pairs()->sender();
     const Instant now = Clock::now();
-    if (!end)
-      end = now + (route == Route::behind ? sender.time_to_catch_up(command.peer)
-                                          : patience_with_full_ring);
+    if (!end) end = now + sender.patience(command.peer, route);
     if (route == Route::behind) commands_.wake_agent(ipc::AgentState::batching);
     if (now >= *end) {
       found_memory_for([&] { sender.give_up(command.peer, route); });

@@ -95,6 +95,10 @@ bool Waits::test(const std::function<bool()>& holds) {
   return holds() || (layout() == wire::CoreLayout::full && serve_agent(Clock::now()) && holds());
 }
 
+void Waits::pause() {
+  if (layout() != wire::CoreLayout::full || !serve_agent(Clock::now())) spin_pause();
+}
+
 bool Waits::serve_agent(Instant now) {
   if (sleeps_in_waits || !board_.would_lead_on(::sched_getcpu(), now)) return false;
   if (!command_flag_.is_raised() && !board_.is_unfinished.load(std::memory_order_relaxed) &&

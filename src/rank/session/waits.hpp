@@ -62,6 +62,8 @@ class Waits {
   }
   /// Sleeps once, unless `holds`. It is no wait of the application's, for a trace or for the agent.
   void doze(const std::function<bool()>& holds, Duration nap) { sleep_unless(holds, nap, false); }
+  /// For a post that waits a moment for its receiver, which may need the agent for that.
+  void pause();
   [[nodiscard]] bool has_waiting_thread() const { return waiting_threads_.load() != 0; }
 
   [[nodiscard]] wire::CoreLayout layout() const { return layout_; }
