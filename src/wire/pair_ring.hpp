@@ -21,18 +21,61 @@
 
 namespace orrery::wire {
 
+enum class PairRecord : std::uint32_t {
+  message,
+  /// Of a transfer. The tag is that one's serial, and the immediate data is the chunk's offset. An
+  /// empty chunk says that no more will come.
+  chunk,
+  offer,         ///< A message that only a waiting receive may take. See OfferWord.
+  pooled_offer,  ///< The same, with a PooledPayload in place of its bytes.
+  enquiry,       ///< Asks whether such an offer would be taken.
+};
+
 /// It follows the record's word, and the payload follows it.
 struct PairEnvelope {
   Context context;
-  /// If not 0, the record is no message, but a chunk of a transfer. The tag is then that one's
-  /// serial, and the immediate data is the chunk's offset. An empty chunk says that no more will
-  /// come.
-  std::uint32_t is_chunk = 0;
+  PairRecord kind{};
   Tag tag;
   std::uint64_t immediate = 0;
 };
 
-/// Only the reader writes this.
+/// A place in the writer's send pool.
+struct PooledPayload {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
+/// Decides an offer or an enquiry, which is known by its record's end. The writer has one open at
+/// most, and either side may close it, so neither ever waits for the other.
+class OfferWord {
+ public:
+  enum class Verdict : std::uint8_t { open, accepted, declined, withdrawn };
+
+  [[nodiscard]] Verdict verdict_on(std::uint64_t end) const {
+    return verdict_in(word_.load(), end);
+  }
+  /// Returns the verdict that stands.
+  Verdict decide(std::uint64_t end, Verdict verdict) {
+    std::uint64_t seen = word_.load();
+    if (verdict_in(seen, end) == Verdict::open &&
+        word_.compare_exchange_strong(seen, end | static_cast<std::uint64_t>(verdict))) {
+      return verdict;
+    }
+    const Verdict other = verdict_in(seen, end);
+    return other != Verdict::open ? other : Verdict::withdrawn;
+  }
+
+ private:
+  /// A record ends at a whole cell, which leaves the lowest bits free.
+  static Verdict verdict_in(std::uint64_t word, std::uint64_t end) {
+    if (word <= end) return Verdict::open;
+    return word - end < 4 ? static_cast<Verdict>(word - end) : Verdict::withdrawn;
+  }
+
+  std::atomic<std::uint64_t> word_;
+};
+
+/// Only the reader writes this, except for `offers`.
 struct PairHeader {
   /// A set of private contexts has one bit for all those whose numbers are equal modulo its size.
   static constexpr std::size_t context_words = 8;
@@ -52,6 +95,9 @@ struct PairHeader {
   std::atomic<std::uint64_t> reads_pool;
   /// The reader's position, as far as it has given the room back.
   alignas(2 * cache_line_bytes) std::atomic<std::uint64_t> released;
+  /// The end of the last pooled offer whose bytes the reader has done with.
+  std::atomic<std::uint64_t> pool_released;
+  alignas(2 * cache_line_bytes) OfferWord offers;
 };
 
 /// Where a ring lies. Its capacity is a power of two.
@@ -113,6 +159,7 @@ class PairWriter {
   explicit PairWriter(PairRing ring) : ring_(ring) {}
 
   [[nodiscard]] const PairRing& ring() const { return ring_; }
+  [[nodiscard]] std::uint64_t position() const { return position_; }
   bool has_room(std::size_t length) { return fits(position_ + PairRing::footprint(length)); }
   bool is_empty() { return fits(position_ + ring_.capacity() - 1); }
 

@@ -77,6 +77,10 @@ struct Rank final : core::MatcherHost, core::PairHost, core::DirectHost {
   bool is_resident(wire::Extent /*buffer*/) override { return false; }
   bool read_buffer(std::uint64_t /*address*/, ByteSpan /*into*/) override { return false; }
   bool write_buffer(std::uint64_t /*address*/, ByteView /*bytes*/) override { return false; }
+  bool can_fill(wire::Extent /*buffer*/) override { return false; }
+  ByteView view_pool(wire::PeerId /*source*/, wire::PooledPayload /*payload*/) override {
+    return {};
+  }
   void start_ticking() override {}
   void start_polling() override {}
   wire::KeptSends& kept_sends(std::size_t /*place*/) override { return shown; }

@@ -16,14 +16,15 @@ constexpr wire::Extent block{page_bytes, 1500};
 /// Each is an allocation of its own, so that AddressSanitizer sees any step outside it.
 struct alignas(wire::PairHeader) Bytes : std::array<std::byte, PairRing::bytes_for(capacity)> {};
 
+bool copy_plainly(std::byte* target, ByteView source) {
+  copy_bytes(target, source);
+  return true;
+}
+
 struct Sender {
   bool send(Tag tag, ByteView payload) {
-    const auto copy = [](std::byte* target, ByteView source) {
-      copy_bytes(target, source);
-      return true;
-    };
     if (is_sealed || !writer.has_room(payload.size())) return false;
-    is_sealed = writer.write({.tag = tag, .immediate = sent}, payload, copy) ==
+    is_sealed = writer.write({.tag = tag, .immediate = sent}, payload, copy_plainly) ==
                 wire::PairWriter::Outcome::sealed;
     sent += is_sealed ? 0 : 1;
     return !is_sealed;
@@ -74,6 +75,13 @@ struct Rank final : core::MatcherHost, core::PairHost {
     require(block.holds(address - block.address, bytes.size()), "a chunk stays within its buffer");
     return true;
   }
+  bool can_fill(wire::Extent /*buffer*/) override { return true; }
+  ByteView view_pool(wire::PeerId /*source*/, wire::PooledPayload payload) override {
+    const ByteView pool{*bad.bytes};
+    return wire::Extent{0, pool.size()}.holds(payload.offset, payload.length)
+               ? pool.subspan(payload.offset, payload.length)
+               : ByteView{};
+  }
 
   Sender good;
   Sender bad;
@@ -102,8 +110,8 @@ void pass_honest_message(Rank& rank, ByteView payload) {
 void run(Input input) {
   Rank rank;
   core::PairReceiver& rings = rank.rings.receiver();
-  while (!input.empty()) {
-    switch (input.below(10)) {
+  for (std::uint32_t receives = 0; !input.empty();) {
+    switch (input.below(11)) {
       case 0: pass_honest_message(rank, input.bytes(input.below(64))); break;
       case 1: rank.bad.send(input.any<Tag>(), input.bytes(4 * input.below(256))); break;
       case 2: rings.poll(input.among<std::size_t>({1, SIZE_MAX})); break;
@@ -120,8 +128,18 @@ void run(Input input) {
         break;
       case 8:
         if (const std::size_t length = 250 * input.below(5); rank.bad.writer.has_room(length)) {
-          rank.bad.writer.fill({.is_chunk = 1, .immediate = 250 * input.below(8)}, length,
-                               [](ByteSpan, std::size_t) { return true; });
+          rank.bad.writer.fill({.kind = wire::PairRecord::chunk, .immediate = 250 * input.below(8)},
+                               length, [](ByteSpan, std::size_t) { return true; });
+        }
+        break;
+      case 9:
+        if (const wire::PooledPayload place{64 * input.below(128), 64 * input.below(128)};
+            rank.bad.writer.has_room(sizeof(place))) {
+          if (input.one_in(2))
+            rank.rings.execute(wire::ReceiveCommand{
+                .request = {++receives}, .source = scribbler, .buffer = block});
+          rank.bad.writer.write({.kind = wire::PairRecord{input.below<std::uint32_t>(6)}},
+                                bytes_of(place), copy_plainly);
         }
         break;
       default: std::ignore = rings.try_to_arm();

@@ -146,7 +146,7 @@ foreach(fault DeadMember AnExitingRank AnExitAfter KilledAgent StoppedAgent Paus
               GroupsOfOneContext AFailureOutlives StartedCollectives)
   fault_conformance(fault.${fault} Fault.${fault}* 2 2)
 endforeach()
-foreach(fault DeadReceiver NoSend DyingSender Blocks StoppedEnd Scribbler)
+foreach(fault DeadReceiver NoSend DyingSender Blocks Offers StoppedEnd Scribbler)
   fault_conformance(fault.pair.${fault} FaultOfPair.${fault}* 1 3)
 endforeach()
 conformance(fault.pair.DeadReceiver.late_watchdog FaultOfPair.DeadReceiver* LAUNCH ${one_machine}

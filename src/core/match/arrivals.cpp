@@ -9,21 +9,29 @@ void Arrivals::arrive(const wire::Arrival& arrival, ByteView payload) {
   if (!meet_usual(arrival, payload)) arrive_unusual(arrival, payload);
 }
 
+WaitingReceives::Position Arrivals::find_taker(Context context, wire::PeerId source, Tag tag) {
+  if (!is_receiving_ || parts_.searcher.has_cancels() || parts_.peers.is_quarantined(source) ||
+      parts_.contexts.closure(context)) {
+    return {};
+  }
+  ContextQueues& queues = parts_.contexts[context];
+  if (queues.stall || queues.unexpected.has_gaps()) return {};
+  const PoolIndex found = queues.posted.find(source, tag);
+  if (found == no_index || queues.posted[found].mode != ReceiveMode::take) return {};
+  return {&queues, found};
+}
+
 /// Most messages are short, have succeeded, and find a receive. This does for those what the next
 /// function would, at half the cost. False if the message is still to be dealt with.
 [[gnu::flatten]] bool Arrivals::meet_usual(const wire::Arrival& arrival, ByteView payload) {
-  if (!is_receiving_ || arrival.sender_waits != 0 || arrival.length > wire::inline_limit ||
-      arrival.is_pick != 0 || payload.size() != arrival.length ||
-      arrival.proposal != Protocol::eager || parts_.searcher.has_cancels() ||
-      parts_.peers.is_quarantined(arrival.ticket.source) ||
-      parts_.contexts.closure(arrival.context)) {
+  if (arrival.sender_waits != 0 || arrival.length > wire::inline_limit || arrival.is_pick != 0 ||
+      payload.size() != arrival.length || arrival.proposal != Protocol::eager) {
     return false;
   }
-  ContextQueues& queues = parts_.contexts[arrival.context];
-  if (queues.stall || queues.unexpected.has_gaps()) return false;
-  const PoolIndex found = queues.posted.find(arrival.ticket.source, arrival.tag);
-  if (found == no_index || queues.posted[found].mode != ReceiveMode::take) return false;
-  const PostedReceive& receive = parts_.receives.take({&queues, found});
+  const auto found = find_taker(arrival.context, arrival.ticket.source, arrival.tag);
+  if (found.queues == nullptr) return false;
+  ContextQueues& queues = *found.queues;
+  const PostedReceive& receive = parts_.receives.take(found);
   const Delivery outcome = parts_.deliveries.copy(receive, queues.context, envelope_of(arrival),
                                                   arrival.incarnation, payload);
   if (outcome == Delivery::refused) return false;

@@ -31,6 +31,8 @@ class Arrivals {
   explicit Arrivals(MatcherParts parts) : parts_(parts) {}
 
   void arrive(const wire::Arrival& arrival, ByteView payload);
+  /// The receive that would take such a message, unless anything unusual is in the way.
+  WaitingReceives::Position find_taker(Context context, wire::PeerId source, Tag tag);
   /// Puts a message that was set aside through matching, as if it had just arrived.
   void present(ContextQueues& queues, const Envelope& envelope);
   /// Gives a receive that is in no queue the message that it has found in one of the context's.

@@ -53,6 +53,12 @@ class Matcher {
     if (is_amid_news_) news_.settle();
     arrivals_.arrive(arrival, payload);
   }
+  /// The buffer of the receive that would take such a message if it arrived now, if that is sure.
+  std::optional<wire::Extent> buffer_for(Context context, wire::PeerId source, Tag tag) {
+    if (is_amid_news_) return std::nullopt;
+    const WaitingReceives::Position found = arrivals_.find_taker(context, source, tag);
+    return found.queues != nullptr ? std::optional{found.receive().buffer} : std::nullopt;
+  }
   /// Ends a copy that was `pending`, and completes its receive.
   void copied(wire::RequestId request, bool succeeded, ByteView payload) {
     stalls_.copied(request, succeeded, payload);

@@ -35,6 +35,12 @@ class PairHost {
   virtual bool read_buffer(std::uint64_t address, ByteSpan into) = 0;
   virtual bool write_buffer(std::uint64_t address, ByteView bytes) = 0;
 
+  // These two are for offers, which a no declines.
+  /// Whether the present caller could copy into the buffer at once, and would succeed.
+  virtual bool can_fill(wire::Extent buffer) = 0;
+  /// Empty if it can't be read.
+  virtual ByteView view_pool(wire::PeerId source, wire::PooledPayload payload) = 0;
+
  protected:
   ~PairHost() = default;
 };

@@ -139,28 +139,65 @@ bool PairReceiver::take_records(Ring& ring, std::size_t most) {
     }
     const auto record = ring.reader.read();
     if (!record) break;
-    if (record->envelope.is_chunk != 0) [[unlikely]] {
-      const bool is_taken = transfers_.take_chunk(ring.source, record->envelope.tag.value,
-                                                  record->envelope.immediate, record->payload);
-      if (is_taken) make_room(ring);
+    if (record->envelope.kind != wire::PairRecord::message) [[unlikely]] {
+      take_rare(ring, record->envelope, record->payload);
       continue;
     }
     if (count > 0) ring.reader.prefetch_burst(record->payload.size());
-    words_.note_message();
-    ++messages_;
-    bytes_ += record->payload.size();
-    matcher_.arrive({.context = record->envelope.context,
-                     .stamp = latest_.units(),
-                     .ticket = {.source = ring.source},
-                     .incarnation = ring.incarnation,
-                     .tag = record->envelope.tag,
-                     .immediate = record->envelope.immediate,
-                     .length = record->payload.size()},
-                    record->payload);
+    pass_on(ring, record->envelope, record->payload);
     if (record->payload.size() > wire::inline_limit) make_room(ring);
   }
   publish_counts();
   return found_memory;
+}
+
+inline void PairReceiver::pass_on(const Ring& ring, const wire::PairEnvelope& envelope,
+                                  ByteView payload) {
+  words_.note_message();
+  ++messages_;
+  bytes_ += payload.size();
+  matcher_.arrive({.context = envelope.context,
+                   .stamp = latest_.units(),
+                   .ticket = {.source = ring.source},
+                   .incarnation = ring.incarnation,
+                   .tag = envelope.tag,
+                   .immediate = envelope.immediate,
+                   .length = payload.size()},
+                  payload);
+}
+
+/// The envelope is a copy, which the sender can't change.
+void PairReceiver::take_rare(Ring& ring, wire::PairEnvelope envelope, ByteView payload) {
+  if (envelope.kind != wire::PairRecord::chunk) return judge_offer(ring, envelope, payload);
+  if (transfers_.take_chunk(ring.source, envelope.tag.value, envelope.immediate, payload))
+    make_room(ring);
+}
+
+/// The send succeeds with the verdict, so the buffer is looked at before that. But no byte of it
+/// changes until then.
+void PairReceiver::judge_offer(Ring& ring, const wire::PairEnvelope& envelope, ByteView payload) {
+  using Verdict = wire::OfferWord::Verdict;
+  PairHeader& header = ring.reader.ring().header();
+  const std::uint64_t end = ring.reader.position();
+  if (header.offers.verdict_on(end) != Verdict::open) return;
+  const bool is_pooled = envelope.kind != wire::PairRecord::offer;
+  const wire::PooledPayload place =
+      is_pooled ? orrery::take<wire::PooledPayload>(payload).value_or(wire::PooledPayload{})
+                : wire::PooledPayload{.length = payload.size()};
+  const auto buffer = matcher_.buffer_for(envelope.context, ring.source, envelope.tag);
+  bool accepts = buffer && place.length <= PairSender::longest_offer &&
+                 host_.can_fill(buffer->part(0, std::min(buffer->length, place.length)));
+  if (accepts && envelope.kind == wire::PairRecord::pooled_offer) {
+    payload = host_.view_pool(ring.source, place);
+    accepts = !payload.empty();
+  }
+  const Verdict verdict =
+      header.offers.decide(end, accepts ? Verdict::accepted : Verdict::declined);
+  if (!accepts || verdict != Verdict::accepted) return;
+  if (envelope.kind != wire::PairRecord::offer && envelope.kind != wire::PairRecord::pooled_offer)
+    return;
+  pass_on(ring, envelope, payload);
+  if (is_pooled) header.pool_released.store(end, std::memory_order_release);
 }
 
 /// The sender may be waiting, and can fill that room while the next record is copied.

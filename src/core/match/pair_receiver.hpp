@@ -113,6 +113,9 @@ class PairReceiver {
   void open(const wire::PairNotice& notice);
   bool read(Ring& ring, std::size_t most = SIZE_MAX);
   bool take_records(Ring& ring, std::size_t most = SIZE_MAX);
+  void pass_on(const Ring& ring, const wire::PairEnvelope& envelope, ByteView payload);
+  void take_rare(Ring& ring, wire::PairEnvelope envelope, ByteView payload);
+  void judge_offer(Ring& ring, const wire::PairEnvelope& envelope, ByteView payload);
   void make_room(Ring& ring);
   bool is_within_allowance(std::size_t further_bytes = 0);
   void publish_counts();

@@ -5,6 +5,7 @@ namespace {
 
 /// Each refusal doubles the number of messages before the next request, up to this many times.
 constexpr std::uint32_t most_doublings = 8;
+constexpr std::uint32_t most_vain_offers = 8;
 
 constexpr std::uint64_t most_bytes_before_waiting = 4 * mebibyte;
 /// The agent takes as long for a message as for so many of its bytes.
@@ -56,6 +57,44 @@ PairSender::Route PairSender::bypass(Pair& pair, std::size_t length) {
   return Route::agent;
 }
 
+PairSender::Prospect PairSender::prospect_of_offer(const wire::SendCommand& command) {
+  if (command.protocol != Protocol::automatic || command.buffer.length > longest_offer)
+    return Prospect::none;
+  Pair& pair = pair_with(command.peer);
+  if (!pair.writer) want(pair, 0);
+  // A ring that is shut is waited for, or a stream of such sends would never get back to it.
+  if (!pair.writer || !(is_open(pair, command.context) || pair.writer->is_empty()))
+    return Prospect::none;
+  if (needs_pool(command) && pair.writer->ring().header().reads_pool == 0) return Prospect::none;
+  if (pair.until_offering == 0)
+    return pair.vain_offers == 0 && is_open(pair, command.context) ? Prospect::good
+                                                                   : Prospect::doubtful;
+  --pair.until_offering;
+  return Prospect::none;
+}
+
+bool PairSender::takes_offer(Pair& pair, Context context, std::size_t length) {
+  return pair.writer && !pair.has_offer && length <= pair.writer->ring().payload_limit() &&
+         is_open(pair, context) && pair.writer->has_room(length);
+}
+
+void PairSender::end_offer(const PairOffer& offer) {
+  if (Pair* pair = find(offer.peer); pair != nullptr && pair->memory == offer.memory)
+    pair->has_offer = false;
+}
+
+/// One setback costs nothing more. Each further one doubles the number of sends until the next try.
+void PairSender::note_outcome(wire::PeerId peer, bool was_accepted) {
+  Pair* pair = find(peer);
+  if (pair == nullptr) return;
+  pair->vain_offers = was_accepted ? 0 : std::min(pair->vain_offers + 1, most_vain_offers);
+  pair->until_offering = (1U << pair->vain_offers) / 4;
+}
+
+Duration PairSender::patience_with_offer(std::size_t length) {
+  return cost_of_agent + time_to_copy(length);
+}
+
 void PairSender::note_long_message(wire::PeerId peer) {
   Pair& pair = pair_with(peer);
   if (!pair.writer || pair.writer->ring().capacity() < capacity_for_chunks)
@@ -76,10 +115,11 @@ bool PairSender::send_chunk(wire::PeerId peer, std::uint64_t serial, std::uint64
                             wire::Extent bytes) {
   Pair* pair = find(peer);
   if (pair == nullptr || !pair->writer || !pair->writer->has_room(bytes.length)) return false;
-  const auto outcome = pair->writer->fill({.is_chunk = 1, .tag = {serial}, .immediate = offset},
-                                          bytes.length, [&](ByteSpan part, std::size_t from) {
-                                            return host_.read_buffer(bytes.address + from, part);
-                                          });
+  const auto outcome =
+      pair->writer->fill({.kind = wire::PairRecord::chunk, .tag = {serial}, .immediate = offset},
+                         bytes.length, [&](ByteSpan part, std::size_t from) {
+                           return host_.read_buffer(bytes.address + from, part);
+                         });
   return outcome == wire::PairWriter::Outcome::published ||
          follow_up(*pair, outcome) == Route::ring;
 }
@@ -116,7 +156,7 @@ void PairSender::drop_ring(wire::PeerId peer) {
   if (pair == nullptr) return;
   pair->writer.reset();
   pair->memory.reset();
-  pair->has_overflowed = false;
+  pair->has_offer = pair->has_overflowed = false;
 }
 
 PairSender::Pair& PairSender::add(wire::PeerId peer) {

@@ -12,7 +12,7 @@
 
 #include <vector>
 
-#include "core/match/pair_host.hpp"
+#include "core/match/pair_offer.hpp"
 
 namespace orrery::core {
 
@@ -20,6 +20,8 @@ class PairSender {
  public:
   /// A ring takes about ten system calls to set up, so a pair first has to send this many messages.
   static constexpr std::uint32_t usual_messages_before_ring = 16;
+  /// A longer message gains more from chunks, which both ends copy at once, than the agent costs.
+  static constexpr std::size_t longest_offer = 512 * kibibyte;
 
   enum class Route : std::uint8_t {
     ring,     ///< The send has succeeded.
@@ -63,6 +65,38 @@ class PairSender {
   void give_up(wire::PeerId peer, Route route);
   /// How long a receiver that is in the library may take to end that state.
   [[nodiscard]] Duration patience(wire::PeerId peer, Route route) const;
+
+  enum class Prospect : std::uint8_t {
+    none,      ///< The caller submits its SendCommand.
+    doubtful,  ///< An enquiry should come before a long copy.
+    good,      ///< The last offer was accepted.
+  };
+  /// For a message to a neighbour that doesn't suit a ring. Unless it is `none`, the caller goes on
+  /// to `note_outcome`.
+  Prospect prospect_of_offer(const wire::SendCommand& command);
+  /// Whether the message is too long for an offer that holds its bytes.
+  [[nodiscard]] bool needs_pool(const wire::SendCommand& command) const {
+    return command.buffer.length >
+           std::min(wire::inline_limit, find(command.peer)->writer->ring().payload_limit());
+  }
+  /// Nothing if the ring doesn't take it now. Otherwise `end_offer` follows, once it is closed.
+  template <typename Copy>
+  std::optional<PairOffer> offer(const wire::SendCommand& command, wire::PairRecord kind,
+                                 ByteView payload, Copy copy) {
+    Pair* pair = find(command.peer);
+    if (pair == nullptr || !takes_offer(*pair, command.context, payload.size())) return {};
+    const auto outcome =
+        pair->writer->write({command.context, kind, command.tag, command.immediate}, payload, copy);
+    if (outcome != wire::PairWriter::Outcome::published && follow_up(*pair, outcome) != Route::ring)
+      return {};
+    pair->has_offer = true;
+    return PairOffer{pair->peer, pair->incarnation, pair->memory, pair->writer->position()};
+  }
+  void end_offer(const PairOffer& offer);
+  void note_outcome(wire::PeerId peer, bool was_accepted);
+  /// For a sender that has copied so much.
+  static Duration patience_with_offer(std::size_t length);
+
   /// For a message to a neighbour that is too long for any record, but may go in chunks.
   void note_long_message(wire::PeerId peer);
   /// How long the next chunk may be. It is 0 while the ring is too full, or there is none.
@@ -107,12 +141,15 @@ class PairSender {
     std::uint32_t refusals = 0;        ///< A ring that is closed, or can't be mapped, counts too.
     std::uint64_t bypassed_bytes = 0;  ///< Of the last messages that have found the ring shut.
     std::uint64_t bytes_before_waiting = least_bytes_before_waiting;
+    std::uint32_t vain_offers = 1;  ///< In a row. At first nothing is known.
+    std::uint32_t until_offering = 0;
+    bool has_offer = false;
     bool has_asked = false;
     bool has_overflowed = false;  ///< And the ring has taken nothing since.
     /// It starts past 0, so a new ring admits nothing until the receiver says so.
     std::uint64_t sends_through_agent = 1;
     Incarnation incarnation;
-    std::unique_ptr<PairMemory> memory;
+    std::shared_ptr<PairMemory> memory;
     std::optional<wire::PairWriter> writer;
   };
 
@@ -135,6 +172,7 @@ class PairSender {
            (context.value < wire::private_contexts || !is_doubtful()) &&
            pair.memory->peer_is_alive();
   }
+  static bool takes_offer(Pair& pair, Context context, std::size_t length);
   Pair& add(wire::PeerId peer);
   /// The message counts for `weight` of those that have to come before the pair asks.
   void want(Pair& pair, std::uint64_t capacity, std::uint32_t weight = 1);

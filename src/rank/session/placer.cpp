@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "rank/layout/bindings.hpp"
-#include "rank/layout/packing.hpp"
+#include "rank/memory/page_check.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -59,6 +59,12 @@ bool Placer::is_resident(wire::Extent buffer) const {
 
 bool Placer::place_chunk(std::uint64_t address, ByteView bytes) const {
   return caller_ != Caller::watchdog && copy_to(address, bytes);
+}
+
+bool Placer::can_fill(wire::Extent buffer) {
+  const ByteView bytes{reinterpret_cast<const std::byte*>(buffer.address), buffer.length};
+  return caller_ == Caller::application && !has_work() &&
+         (bytes.empty() || (!may_be_slow(buffer) && is_mapped(memory_map_, bytes, Use::write)));
 }
 
 /// Without memory to keep the payload in, any thread copies it at once.

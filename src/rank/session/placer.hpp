@@ -53,6 +53,8 @@ class Placer {
   // As `PairHost::is_resident` and `write_buffer`. Both fail for the watchdog.
   [[nodiscard]] bool is_resident(wire::Extent buffer) const;
   [[nodiscard]] bool place_chunk(std::uint64_t address, ByteView bytes) const;
+  /// As the PairHost's. Only a thread of the application is quick enough for an offer.
+  [[nodiscard]] bool can_fill(wire::Extent buffer);
 
   /// As `MatcherHost::copy_out`.
   Copy place(const wire::CompletionReport& report, ByteView payload, std::size_t length,

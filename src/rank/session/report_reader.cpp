@@ -331,6 +331,13 @@ bool ReportReader::read_buffer(std::uint64_t address, ByteSpan into) {
   return copy_buffer(into.data(), {reinterpret_cast<const std::byte*>(address), into.size()});
 }
 
+ByteView ReportReader::view_pool(wire::PeerId source, wire::PooledPayload payload) {
+  ByteView bytes;
+  if (const auto pool = neighbour_pools().find(source))
+    found_memory_for([&] { bytes = pool->view(payload.offset, payload.length); });
+  return bytes;
+}
+
 void ReportReader::record(wire::TraceEvent event) {
   submit(bytes_of(wire::TraceCommand{.event = event}));
 }

@@ -235,6 +235,8 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   bool write_buffer(std::uint64_t address, ByteView bytes) override {
     return placer_.place_chunk(address, bytes);
   }
+  bool can_fill(wire::Extent buffer) override { return placer_.can_fill(buffer); }
+  ByteView view_pool(wire::PeerId source, wire::PooledPayload payload) override;
   wire::KeptSends& kept_sends(std::size_t place) override { return channel_.kept_sends[place]; }
   void start_polling() override {
     sockets_.begin_use();

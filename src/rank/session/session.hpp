@@ -355,6 +355,24 @@ class Session final : ReportSink, TaskSink {
   bool wait_for_ring(Lock& held, const Intent& intent, wire::SendCommand& command, ByteView data);
   core::PairSender::Route try_ring(const Intent& intent, const wire::SendCommand& command,
                                    ByteView data);
+  bool may_use_ring(const Intent& intent, const wire::SendCommand& command);
+  /// For a send that has succeeded within its post.
+  RequestState& begin_finished(const Intent& intent);
+
+  // Offers (session_offers.cpp). These may put the lock down too.
+
+  /// The receiver's incarnation if it has accepted. Otherwise nothing has happened.
+  std::optional<Incarnation> offer(Lock& held, const Intent& intent,
+                                   const wire::SendCommand& command, ByteView data,
+                                   core::PairSender::Prospect prospect);
+  core::PairSender::Prospect prospect_of_offer(const Intent& intent,
+                                               const wire::SendCommand& command);
+  std::optional<core::PairOffer> offer_from_pool(Lock& held, const Intent& intent,
+                                                 const wire::SendCommand& command, ByteView data);
+  std::optional<core::PairOffer> negotiate(Lock& held, const Intent& intent,
+                                           const wire::SendCommand& command, wire::PairRecord kind,
+                                           ByteView payload);
+
   [[nodiscard]] bool may_go_directly(const Intent& intent) const;
 
   void take_ending(wire::RequestId id, const Task::Ending& ending) override;
@@ -400,6 +418,8 @@ class Session final : ReportSink, TaskSink {
   CopyBudget copy_budget_;
   CopyPool copies_;
   SendPool send_pool_;
+  /// The blocks of the pool that receivers have accepted, and may still be reading.
+  std::array<std::pair<ByteView, core::PairOffer>, 8> accepted_blocks_;
   const Protocol protocol_;  ///< For operations that have no wish of their own.
   Arena& arena_;
   AllocationHolds holds_{arena_};

@@ -8,6 +8,7 @@
 namespace orrery::rank {
 namespace {
 
+using Prospect = core::PairSender::Prospect;
 using Route = core::PairSender::Route;
 
 constexpr Refusal over_budget{
@@ -23,15 +24,18 @@ bool is_short(ByteView data) {
 }  // namespace
 
 /// Whatever would refuse the send is left to the usual way, which reports it.
-[[gnu::flatten]] Route Session::try_ring(const Intent& intent, const wire::SendCommand& command,
-                                         ByteView data) {
+bool Session::may_use_ring(const Intent& intent, const wire::SendCommand& command) {
   if (reports_.has_reports()) progress_.drain();
   // The peer's loss may be among the reports that are still unread.
-  if (channel_->reports_wait.load(std::memory_order_relaxed) != 0 || is_starved())
-    return Route::agent;
-  const Refusal refusal = intent.buffered ? admit_copy(intent, data.size()) : admit(intent);
-  if (refusal || is_of_broken_group(intent, command.context) || reports_.pairs() == nullptr)
-    return Route::agent;
+  if (channel_->reports_wait.load(std::memory_order_relaxed) != 0 || is_starved()) return false;
+  const Refusal refusal =
+      intent.buffered ? admit_copy(intent, command.buffer.length) : admit(intent);
+  return !refusal && !is_of_broken_group(intent, command.context) && reports_.pairs() != nullptr;
+}
+
+[[gnu::flatten]] Route Session::try_ring(const Intent& intent, const wire::SendCommand& command,
+                                         ByteView data) {
+  if (!may_use_ring(intent, command)) return Route::agent;
   Route route = Route::agent;
   const auto copy = [](std::byte* target, ByteView source) { return copy_buffer(target, source); };
   found_memory_for([&] { route = reports_.pairs()->sender().send(command, data, copy); });
@@ -97,17 +101,32 @@ RequestState& Session::post_bytes(const Intent& intent, Command& command, ByteVi
   return create_refused(intent, unreadable_data);
 }
 
+inline RequestState& Session::begin_finished(const Intent& intent) {
+  RequestState& request = begin(intent);
+  request.cause = Cause::none;
+  request.matched = false;
+  request.pending.store(false, std::memory_order_relaxed);
+  return request;
+}
+
 RequestState& Session::send(const Intent& intent, wire::SendCommand& command, ByteView data) {
   if (is_short(data) && !is_usable(data, Use::read)) return refuse(intent, unreadable_data);
   Lock held(lock_);
   if (put_into_ring(held, intent, command, data)) {
     ++handle_count_;
-    RequestState& request = begin(intent);
-    request.cause = Cause::none;
-    request.matched = false;
+    RequestState& request = begin_finished(intent);
     fill_in(request.completion, reports_.pairs()->sender().report_of(command), intent.peer);
-    request.pending.store(false, std::memory_order_relaxed);
     return request;
+  }
+  if (const Prospect prospect = prospect_of_offer(intent, command); prospect != Prospect::none) {
+    // There might be none to be had once the send has succeeded.
+    RequestState& request = begin_finished(intent);
+    if (const auto receiver = offer(held, intent, command, data, prospect)) {
+      ++handle_count_;
+      fill_in(request.completion, wire::success_of(command, *receiver), intent.peer);
+      return request;
+    }
+    release(request);
   }
   const ByteSpan copy =
       is_short(data) ? take_from_pool(intent, data.size(), command.protocol) : ByteSpan{};
@@ -142,6 +161,10 @@ Result<> Session::send_buffered(const Intent& intent, wire::SendCommand& command
   if (!is_usable(data, Use::read)) return refused(unreadable_data);
   Lock held(lock_);
   if (put_into_ring(held, intent, command, data)) return {};
+  if (const Prospect prospect = prospect_of_offer(intent, command);
+      prospect != Prospect::none && offer(held, intent, command, data, prospect)) {
+    return {};
+  }
   if (const Refusal refusal = admit_copy(intent, data.size())) return refused(refusal);
   ByteSpan copy = take_from_pool(intent, data.size(), command.protocol);
   if (copy.size() != data.size()) {

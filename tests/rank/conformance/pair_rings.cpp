@@ -169,6 +169,87 @@ TEST_F(PairRings, ABlockArrivesWheneverItsEndsGoToCompute) {
       });
 }
 
+/// The receiver waits, and most of its receives come first, so most of these are offered.
+TEST_F(PairRings, SynchronousAndLongMessagesArriveWholeAndInOrder) {
+  constexpr std::array<std::size_t, 7> lengths{0, 8, 5000, 9000, 70'000, 300'000, 512 * kibibyte};
+  constexpr std::uint64_t count = 20 * lengths.size();
+  std::array<Buffer, lengths.size()> messages;
+  for (std::size_t place = 0; place < lengths.size(); ++place)
+    messages.at(place) = filled(lengths.at(place), place);
+  play(
+      [&] {
+        open_ring(true);
+        for (std::uint64_t number = 0; number < count; ++number) {
+          const std::span bytes = messages.at(number % lengths.size());
+          const SendOptions options{.immediate = number};
+          must(group.receive(receiver, answer_tag, {}).wait());
+          must((number % 2 == 0 ? group.send_synchronous(receiver, stream_tag, bytes, options)
+                                : group.send(receiver, stream_tag, bytes, options))
+                   .wait());
+        }
+      },
+      [&] {
+        open_ring(false);
+        for (std::uint64_t number = 0; number < count; ++number) {
+          const Buffer& expected = messages.at(number % lengths.size());
+          Buffer bytes(expected.size());
+          Request receive = group.receive(any_source, stream_tag, std::span{bytes});
+          must(group.send(sender, answer_tag, {}).wait());
+          EXPECT_EQ(must(receive.wait()).immediate, number);
+          EXPECT_TRUE(bytes == expected);
+        }
+      });
+}
+
+/// A receiver that is looking declines the offer, as it has no receive for it.
+TEST_F(PairRings, ASynchronousSendNeedsItsReceiveThoughTheReceiverWaits) {
+  play(
+      [&] {
+        open_ring(true);
+        Request send = group.send_synchronous(receiver, Tag{3}, {});
+        must(group.send(receiver, stream_tag, {}).wait());
+        must(group.receive(receiver, answer_tag, {}).wait());
+        EXPECT_FALSE(send.test());
+        must(group.send(receiver, stream_tag, {}).wait());
+        must(send.wait());
+      },
+      [&] {
+        open_ring(false);
+        must(group.receive(sender, stream_tag, {}).wait());
+        must(group.send(sender, answer_tag, {}).wait());
+        must(group.receive(sender, stream_tag, {}).wait());
+        must(group.receive(sender, Tag{3}, {}).wait());
+      });
+}
+
+/// Whichever way it takes, a send that succeeds has reached a good buffer.
+TEST_F(PairRings, ABufferThatHasGoneBadLetsNoSynchronousSendSucceed) {
+  for (const std::size_t length : {std::size_t{100}, 64 * kibibyte}) {
+    play(
+        [&] {
+          open_ring(true);
+          const Buffer bytes = filled(length, 1);
+          meet();
+          Request send = group.send_synchronous(receiver, Tag{3}, std::span{bytes});
+          meet();
+          meet(send.test() && send.wait() ? 1 : 0);
+        },
+        [&] {
+          open_ring(false);
+          const auto pages = fresh_pages(length, PROT_READ | PROT_WRITE);
+          fill(pages, 2);
+          Request receive = group.receive(sender, Tag{3}, pages);
+          EXPECT_EQ(::mprotect(pages.data(), length, PROT_READ), 0);
+          meet();
+          EXPECT_EQ(cause_of(receive.wait()), Cause::bad_buffer);
+          meet();
+          EXPECT_EQ(meet(), 0);
+          Buffer bytes(length);
+          std::ignore = group.receive(sender, Tag{3}, std::span{bytes}).wait(100ms);
+        });
+  }
+}
+
 class FaultOfPair : public PairRings {
  protected:
   /// SIGUSR1 ends a rank at whatever instruction it is, with a status that doesn't fail the job.
@@ -182,6 +263,7 @@ class FaultOfPair : public PairRings {
   void TearDown() override {}
 
   void signal(Rank rank, int number) const { ::kill(processes.at(rank.value), number); }
+  void send_blocks_through_stops(std::size_t length);
 
   /// By SIGUSR2, which needs no agent.
   static inline std::atomic<bool> is_called = false;
@@ -241,8 +323,7 @@ TEST_F(FaultOfPair, DyingSenderLeavesWholeMessagesAndNoHole) {
 }
 
 /// Nearly all their time goes to copying chunks, so that is where the signals find them.
-TEST_F(FaultOfPair, BlocksAreWholeThroughStopsAndFailAtADeath) {
-  constexpr std::size_t length = 2 * mebibyte;
+void FaultOfPair::send_blocks_through_stops(std::size_t length) {
   if (self == bystander) {
     must(group.receive(receiver, Tag{3}, {}).wait());
     for (int stop = 0; stop < 100; ++stop) {
@@ -267,6 +348,14 @@ TEST_F(FaultOfPair, BlocksAreWholeThroughStopsAndFailAtADeath) {
       return;
     }
   }
+}
+
+TEST_F(FaultOfPair, BlocksAreWholeThroughStopsAndFailAtADeath) {
+  send_blocks_through_stops(2 * mebibyte);
+}
+
+TEST_F(FaultOfPair, OffersAreWholeThroughStopsAndFailAtADeath) {
+  send_blocks_through_stops(200 * kibibyte);
 }
 
 TEST_F(FaultOfPair, StoppedEndDelaysNobodyElseAndLosesNothing) {

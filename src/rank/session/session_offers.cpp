@@ -1,0 +1,105 @@
+// Offers a synchronous or a long message to a neighbour, as core/match/pair_offer.hpp describes.
+#include "rank/memory/page_check.hpp"
+#include "rank/session/session.hpp"
+
+namespace orrery::rank {
+
+using core::PairOffer;
+using core::PairSender;
+using wire::PairRecord;
+
+/// A collective's step may be posted by a thread that has no time to wait.
+PairSender::Prospect Session::prospect_of_offer(const Intent& intent,
+                                                const wire::SendCommand& command) {
+  PairSender::Prospect prospect = PairSender::Prospect::none;
+  if (intent.fingerprint == nullptr && !PairSender::suits(command, command.buffer.length) &&
+      reports_.pairs() != nullptr && reports_.pairs()->sender().is_neighbour(command.peer) &&
+      may_use_ring(intent, command)) {
+    found_memory_for([&] { prospect = reports_.pairs()->sender().prospect_of_offer(command); });
+  }
+  return prospect;
+}
+
+std::optional<Incarnation> Session::offer(Lock& held, const Intent& intent,
+                                          const wire::SendCommand& command, ByteView data,
+                                          PairSender::Prospect prospect) {
+  std::optional<PairOffer> accepted;
+  if (!reports_.pairs()->sender().needs_pool(command)) {
+    accepted = negotiate(held, intent, command, PairRecord::offer, data);
+  } else if (const wire::PooledPayload enquiry{.length = data.size()};
+             prospect == PairSender::Prospect::good ||
+             negotiate(held, intent, command, PairRecord::enquiry, bytes_of(enquiry))) {
+    accepted = offer_from_pool(held, intent, command, data);
+  }
+  if (reports_.pairs() != nullptr)
+    reports_.pairs()->sender().note_outcome(command.peer, accepted.has_value());
+  return accepted ? std::optional{accepted->incarnation} : std::nullopt;
+}
+
+/// The receiver gets the whole message or nothing, so it never depends on this endpoint afterwards.
+std::optional<PairOffer> Session::offer_from_pool(Lock& held, const Intent& intent,
+                                                  const wire::SendCommand& command, ByteView data) {
+  for (auto& [block, offer] : accepted_blocks_) {
+    if (!offer.memory || offer.is_still_read()) continue;
+    send_pool_.give_back_from_neighbours(std::exchange(block, {}));
+    offer = {};
+  }
+  auto* const entry =
+      std::ranges::find_if(accepted_blocks_, [](const auto& each) { return each.first.empty(); });
+  if (entry == accepted_blocks_.end() || !reports_.placer().is_resident(command.buffer)) return {};
+  const ByteSpan block = send_pool_.take_for_neighbours(data.size());
+  if (block.empty()) return {};
+  entry->first = block;
+  held.unlock();
+  const bool is_copied = copy_buffer(block.data(), data);
+  held.lock();
+  const wire::PooledPayload place{send_pool_.offset_of(block.data()), block.size()};
+  auto accepted = is_copied
+                      ? negotiate(held, intent, command, PairRecord::pooled_offer, bytes_of(place))
+                      : std::nullopt;
+  if (accepted) {
+    entry->second = *accepted;
+  } else {
+    send_pool_.give_back_from_neighbours(std::exchange(entry->first, {}));
+  }
+  return accepted;
+}
+
+/// One that is declined is made again, as the receive is often just about to be posted.
+std::optional<PairOffer> Session::negotiate(Lock& held, const Intent& intent,
+                                            const wire::SendCommand& command, PairRecord kind,
+                                            ByteView payload) {
+  const auto copy = [](std::byte* target, ByteView source) { return copy_buffer(target, source); };
+  const Instant end = Clock::now() + PairSender::patience_with_offer(
+                                         kind == PairRecord::enquiry ? 0 : command.buffer.length);
+  while (may_use_ring(intent, command) &&
+         intent.members->table.peer_of(intent.peer) == command.peer) {
+    std::optional<PairOffer> offer;
+    found_memory_for(
+        [&] { offer = reports_.pairs()->sender().offer(command, kind, payload, copy); });
+    held.unlock();
+    if (!offer) {
+      waits_.pause();
+      held.lock();
+      progress_.drain();
+      if (Clock::now() >= end) break;
+      continue;
+    }
+    while (offer->verdict() == PairOffer::Verdict::open && Clock::now() < end) {
+      // The receiver may be making an offer of its own.
+      if (!reports_.has_input()) {
+        waits_.pause();
+      } else if (const Lock again(lock_, std::try_to_lock); again) {
+        progress_.drain();
+      }
+    }
+    const PairOffer::Verdict verdict = offer->close();
+    held.lock();
+    if (reports_.pairs() != nullptr) reports_.pairs()->sender().end_offer(*offer);
+    if (verdict == PairOffer::Verdict::accepted) return offer;
+    if (Clock::now() >= end) break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace orrery::rank
