@@ -9,11 +9,16 @@ struct alignas(wire::PairHeader) Cell {
   std::array<std::byte, wire::PairRing::cell_bytes> bytes{};
 };
 
+/// An endpoint that sends to itself gets both ends of a ring.
+std::uint64_t key_of(std::uint64_t serial, bool is_for_sender) {
+  return 2 * serial + (is_for_sender ? 1 : 0);
+}
+
 }  // namespace
 
 class Pairs::Memory final : public core::PairMemory {
  public:
-  Memory(std::shared_ptr<std::vector<Cell>> cells, const Pairs& peer)
+  Memory(std::shared_ptr<std::vector<Cell>> cells, Pairs& peer)
       : cells_(std::move(cells)), peer_(peer) {}
 
   [[nodiscard]] std::byte* start() const override {
@@ -23,18 +28,19 @@ class Pairs::Memory final : public core::PairMemory {
     return peer_.process_.state != Process::State::dead ||
            peer_.world_.pair_bug == Bug::ignores_death;
   }
+  [[nodiscard]] Pairs& peer() const { return peer_; }
 
  private:
   std::shared_ptr<std::vector<Cell>> cells_;
-  const Pairs& peer_;
+  Pairs& peer_;
 };
 
 bool Pairs::share(Pairs& sender, Pairs& receiver, const wire::PairNotice& notice) {
   if (sender.has_bad_luck()) return false;
   const auto cells = std::make_shared<std::vector<Cell>>(
       wire::PairRing::bytes_for(notice.capacity) / sizeof(Cell));
-  sender.handed_over_[notice.number] = std::make_unique<Memory>(cells, receiver);
-  receiver.handed_over_[notice.number] = std::make_unique<Memory>(cells, sender);
+  sender.handed_over_[key_of(notice.number, true)] = std::make_unique<Memory>(cells, receiver);
+  receiver.handed_over_[key_of(notice.number, false)] = std::make_unique<Memory>(cells, sender);
   return true;
 }
 
@@ -52,17 +58,63 @@ std::optional<wire::CompletionReport> Pairs::send(const wire::SendCommand& comma
   if (!world_.messages_before_ring || !sender.is_neighbour(command.peer)) return std::nullopt;
   if (operation.content.size() > wire::PairRing::longest_payload)
     sender.note_long_message(command.peer);
-  if (!core::PairSender::suits(command, operation.content.size())) return std::nullopt;
   // A bad buffer may show only at its end.
   const auto copy = [&](std::byte* target, ByteView source) {
     copy_bytes(target, source);
     return !operation.unmapped;
   };
+  if (!core::PairSender::suits(command, operation.content.size()))
+    return offer(command, operation, copy);
   const core::PairSender::Route route = sender.send(command, operation.content, copy);
   if (route > core::PairSender::Route::agent) sender.give_up(command.peer, route);
   if (route != core::PairSender::Route::ring) return std::nullopt;
   world_.timeline.trace("{} is in its pair's ring", operation);
   return sender.report_of(command);
+}
+
+/// No time passes in a post, so the receiver looks at once or too late.
+std::optional<wire::CompletionReport> Pairs::offer(const wire::SendCommand& command,
+                                                   const Operation& operation, Copy copy) {
+  using core::PairSender;
+  PairSender& sender = rings().sender();
+  const PairSender::Prospect prospect = sender.prospect_of_offer(command);
+  if (prospect == PairSender::Prospect::none) return std::nullopt;
+  const auto negotiate = [&](wire::PairRecord kind,
+                             ByteView payload) -> std::optional<Incarnation> {
+    const auto made = sender.offer(command, kind, payload, copy);
+    if (!made) return std::nullopt;
+    Pairs& receiver = static_cast<Memory&>(*made->memory).peer();
+    receiver.offered_ = operation.content;
+    if (!has_bad_luck()) receiver.look_at_offer();
+    const auto verdict = world_.pair_bug == Bug::never_withdraws ? made->verdict() : made->close();
+    sender.end_offer(*made);
+    if (verdict != core::PairOffer::Verdict::accepted) return std::nullopt;
+    return made->incarnation;
+  };
+  const wire::PooledPayload place{.length = operation.content.size()};
+  std::optional<Incarnation> taker;
+  if (!sender.needs_pool(command)) {
+    taker = negotiate(wire::PairRecord::offer, operation.content);
+  } else if (prospect == PairSender::Prospect::good ||
+             negotiate(wire::PairRecord::enquiry, bytes_of(place))) {
+    taker = negotiate(wire::PairRecord::pooled_offer, bytes_of(place));
+  }
+  sender.note_outcome(command.peer, taker.has_value());
+  if (!taker) return std::nullopt;
+  ++accepted_offers;
+  world_.timeline.trace("{} was offered and accepted", operation);
+  return wire::success_of(command, *taker);
+}
+
+void Pairs::look_at_offer() {
+  if (is_computing || process_.halted() || process_.state == Process::State::dead) return;
+  process_.library().read();
+  poll();
+}
+
+bool Pairs::can_fill(wire::Extent buffer) {
+  const sim::Memory::Block* block = process_.memory.find(buffer).block;
+  return buffer.length == 0 || (block != nullptr && !block->unmapped);
 }
 
 void Pairs::apply(ByteView notice) {
@@ -119,7 +171,10 @@ void Pairs::poll() {
 }
 
 std::unique_ptr<core::PairMemory> Pairs::map_ring(const wire::PairNotice& notice) {
-  auto memory = std::move(handed_over_.extract(notice.number).mapped());
+  auto memory =
+      std::move(handed_over_.extract(key_of(notice.number, notice.is_for_sender())).mapped());
+  if (!notice.is_for_sender())
+    wire::PairRing(memory->start(), notice.capacity).header().reads_pool = 1;
   return has_bad_luck() ? nullptr : std::move(memory);
 }
 

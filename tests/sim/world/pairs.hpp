@@ -19,8 +19,9 @@ class Pairs final : core::PairHost {
     admits_early,   ///< The ring opens while a message is still on its way through the agent.
     loses_wake_up,
     never_ticks,
-    copies_late,  ///< A transfer goes on after the agent has ended its request.
-    drops_chunk,  ///< A chunk counts as copied, though it is not.
+    copies_late,      ///< A transfer goes on after the agent has ended its request.
+    drops_chunk,      ///< A chunk counts as copied, though it is not.
+    never_withdraws,  ///< An offer stays open though its message goes through the agent.
   };
 
   Pairs(World& world, Process& process, core::Matcher& matcher, wire::MatcherStatus& status)
@@ -43,11 +44,20 @@ class Pairs final : core::PairHost {
 
   bool is_computing = false;      ///< If so, no thread of the application advances the transfers.
   Duration between_calls = 10us;  ///< Of that thread, otherwise.
-  std::uint64_t chunk_bytes = 0;  ///< That have been received.
+  std::uint64_t accepted_offers = 0;  ///< Of this sender's.
+  std::uint64_t chunk_bytes = 0;      ///< That have been received.
 
  private:
   class Memory;
+  using Copy = absl::FunctionRef<bool(std::byte*, ByteView)>;
 
+  std::optional<wire::CompletionReport> offer(const wire::SendCommand& command,
+                                              const Operation& operation, Copy copy);
+  void look_at_offer();
+  bool can_fill(wire::Extent buffer) override;
+  ByteView view_pool(wire::PeerId /*source*/, wire::PooledPayload /*payload*/) override {
+    return offered_;
+  }
   std::unique_ptr<core::PairMemory> map_ring(const wire::PairNotice& notice) override;
   void submit(ByteView command) override;
   void start_ticking() override;
@@ -64,6 +74,7 @@ class Pairs final : core::PairHost {
   core::PolledWords words_;
   std::optional<core::PairRings> rings_;
   std::map<std::uint64_t, std::unique_ptr<core::PairMemory>> handed_over_;  ///< By serial.
+  ByteView offered_;  ///< By whichever sender is in its post.
   bool tick_is_due_ = false;
   bool advances_soon_ = false;
 };
