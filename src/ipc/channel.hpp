@@ -83,6 +83,7 @@ struct Channel {
   /// The cores on which a thread of the rank waits in the library. The agent works there first.
   alignas(2 * cache_line_bytes) SharedCoreSet waiting_cores;
   Loans loans;
+  Word<Instant> tests_until;  ///< See `note_test`.
   /// How long the rank's threads have waited in the library. A wait is added when it ends.
   Word<Duration> waited;
   Affinity affinity;
@@ -123,11 +124,17 @@ struct Channel {
   Ring reports;
   Ring previews;  ///< See wire::Preview. Its pages are untouched until one is wanted.
 
-  /// A thread that tests in a loop counts while it offers its core.
+  /// For a failed test whose thread is likely to make another soon.
+  void note_test(Instant now) {
+    if (tests_until.load(std::memory_order_relaxed) < now + 50us)
+      tests_until.store(now + 100us, std::memory_order_relaxed);
+  }
+  /// Such a thread counts too.
   [[nodiscard]] bool has_waiter() const {
     CoreSet cores;
     waiting_cores.add_to(cores);
-    return is_waiting.load(std::memory_order_relaxed) != 0 || cores.any();
+    return is_waiting.load(std::memory_order_relaxed) != 0 || cores.any() ||
+           Clock::now() < tests_until.load(std::memory_order_relaxed);
   }
   /// Two threads may race here and lose a wait, which is cheaper than a locked addition for each.
   void add_wait(Duration time) {

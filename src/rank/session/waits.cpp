@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/epoll.h>
 
+#include "rank/session/test_policy.hpp"
 #include "rank/session/wait_policy.hpp"
 
 namespace orrery::rank {
@@ -28,6 +29,7 @@ bool try_to_yield(Duration waited) {
 }
 
 constinit thread_local bool sleeps_in_waits = false;
+constinit thread_local TestPolicy test_policy;
 
 /// Tells the agent, for as long as it lives, that the calling thread doesn't need its core.
 class CoreOffer {
@@ -54,7 +56,10 @@ bool Waits::spin_then_sleep(const std::function<bool()>& holds, const Deadline& 
   constexpr int spins_per_look_at_clock = 8;
   const Instant start = Clock::now();
   Instant now = start;
-  const absl::Cleanup count_wait = [&] { channel_.add_wait(now - start); };
+  const absl::Cleanup count_wait = [&] {
+    channel_.add_wait(now - start);
+    test_policy.note_absence(now);
+  };
   WaitPolicy policy(now, layout_.load(std::memory_order_relaxed));
   const bool has_own_core = layout() != wire::CoreLayout::unknown;
   std::optional<CoreOffer> offer;
@@ -92,7 +97,38 @@ bool Waits::spin_then_sleep(const std::function<bool()>& holds, const Deadline& 
 }
 
 bool Waits::test(const std::function<bool()>& holds) {
-  return holds() || (layout() == wire::CoreLayout::full && serve_agent(Clock::now()) && holds());
+  if (holds()) {
+    test_policy.note_hit();
+    return true;
+  }
+  if (layout() == wire::CoreLayout::spare) return false;
+  const Instant now = Clock::now();
+  test_policy.note_miss(now);
+  if (!test_policy.may_lend()) return false;
+  channel_.note_test(now);
+  if (!serve_agent(now) && !(test_policy.is_idle() && give_way(holds, now))) return false;
+  test_policy.note_absence(Clock::now());
+  return holds();
+}
+
+/// Slices can use the core of a thread that only tests. So can any thread where nobody borrows it.
+bool Waits::give_way(const std::function<bool()>& holds, Instant now) {
+  constexpr Duration loan_for_slices = 50us;
+  const unsigned core = ::sched_getcpu();
+  if (board_.can_borrow(core) && !board_.is_contended(core, now)) {
+    if (!board_.has_busy_lanes(now) || reports_.has_transfers()) return false;
+    const std::uint64_t news = progress_.news();
+    const CoreOffer offer(channel_.waiting_cores);
+    sleep_unless([&] { return holds() || progress_.news() != news; }, loan_for_slices, true);
+    // The loop may wait for something else than this test looks at.
+    test_policy.note_hit();
+    return true;
+  }
+  if (layout() == wire::CoreLayout::full) test_policy.note_hit();
+  const CoreOffer offer(channel_.waiting_cores);
+  end_batching();
+  std::this_thread::yield();
+  return true;
 }
 
 void Waits::pause() {

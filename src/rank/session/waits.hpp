@@ -92,6 +92,7 @@ class Waits {
   bool test(const std::function<bool()>& holds);
   /// Runs the engine on the calling thread's core, if it has work and nobody else does that.
   bool serve_agent(Instant now);
+  bool give_way(const std::function<bool()>& holds, Instant now);
   bool has_bell_rung(Instant now);
   /// Whether the end of a wait is likely to come past the agent, where only this thread can see it.
   [[nodiscard]] bool watches_short_cut() const;
