@@ -15,6 +15,8 @@ class PairMemory {
   [[nodiscard]] virtual std::byte* start() const = 0;
   /// For the sender. It is false from the moment that the receiver's process begins to die.
   [[nodiscard]] virtual bool peer_is_alive() const { return true; }
+  /// For the sender. Whether the receiver seems to be waiting or testing.
+  [[nodiscard]] virtual bool peer_is_attentive() const { return false; }
 };
 
 class PairHost {

@@ -46,11 +46,11 @@ void PairSender::want_larger(Pair& pair) {
   if (pair.has_overflowed && capacity < wire::PairRing::largest) want(pair, 2 * capacity);
 }
 
-/// A receiver that has not emptied the ring is computing, and is not waited for.
+/// A receiver that computes is not waited for.
 PairSender::Route PairSender::bypass(Pair& pair, std::size_t length) {
   if (pair.bypassed_bytes < pair.bytes_before_waiting) {
     pair.bypassed_bytes += bytes_worth_a_message + length;
-  } else if (pair.writer->is_empty()) {
+  } else if (pair.writer->is_empty() || pair.memory->peer_is_attentive()) {
     return Route::behind;
   }
   want_larger(pair);
@@ -63,7 +63,7 @@ PairSender::Prospect PairSender::prospect_of_offer(const wire::SendCommand& comm
   Pair& pair = pair_with(command.peer);
   if (!pair.writer) want(pair, 0);
   // A ring that is shut is waited for, or a stream of such sends would never get back to it.
-  if (!pair.writer || !(is_open(pair, command.context) || pair.writer->is_empty()))
+  if (!pair.writer || !(is_open(pair, command.context) || pair.memory->peer_is_attentive()))
     return Prospect::none;
   if (needs_pool(command) && pair.writer->ring().header().reads_pool == 0) return Prospect::none;
   if (pair.until_offering == 0)

@@ -63,6 +63,10 @@ class PairSender {
   }
   /// `route` is what `send` has last said.
   void give_up(wire::PeerId peer, Route route);
+  [[nodiscard]] bool is_attentive(wire::PeerId peer) const {
+    const Pair* pair = find(peer);
+    return pair != nullptr && pair->memory && pair->memory->peer_is_attentive();
+  }
   /// How long a receiver that is in the library may take to end that state.
   [[nodiscard]] Duration patience(wire::PeerId peer, Route route) const;
 

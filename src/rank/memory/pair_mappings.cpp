@@ -13,6 +13,9 @@ namespace {
 /// Where a channel has the word that the kernel marks at its rank's death.
 constexpr std::size_t death_offset = offsetof(ipc::Channel, rank_death) + offsetof(ipc::Fuse, word);
 
+static_assert(offsetof(ipc::Channel, is_waiting) < death_offset &&
+              offsetof(ipc::Channel, tests_until) < death_offset);
+
 /// Neither a forked child nor a core dump gets a ring.
 void keep_private(ByteSpan bytes) {
   for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP})
@@ -29,25 +32,24 @@ bool map_over(ByteSpan bytes, const Descriptor& file) {
 
 class Outgoing final : public core::PairMemory {
  public:
-  /// Of the receiver's channel, it maps one page, and only for reading.
+  /// Of the receiver's channel, it maps only the front, and only for reading.
   static std::unique_ptr<Outgoing> map(const Descriptor& ring_file, const Descriptor& channel) {
     auto ring = Mapping::of_shared_memory(ring_file);
     if (!ring) return nullptr;
-    const auto page = static_cast<std::size_t>(::getpagesize());
-    void* start = ::mmap(nullptr, page, PROT_READ, MAP_SHARED, channel.get(),
-                         static_cast<off_t>(death_offset / page * page));
+    const std::size_t length = round_up(death_offset + sizeof(std::uint32_t), ::getpagesize());
+    void* start = ::mmap(nullptr, length, PROT_READ, MAP_SHARED, channel.get(), 0);
     if (start == MAP_FAILED) return nullptr;
     return std::make_unique<Outgoing>(std::move(*ring),
-                                      Mapping({static_cast<std::byte*>(start), page}));
+                                      Mapping({static_cast<std::byte*>(start), length}));
   }
 
-  Outgoing(Mapping ring, Mapping page)
+  Outgoing(Mapping ring, Mapping front)
       : ring_(std::move(ring)),
-        page_(std::move(page)),
-        death_(*reinterpret_cast<const std::atomic<std::uint32_t>*>(
-            &page_.bytes()[death_offset % page_.bytes().size()])) {
+        front_(std::move(front)),
+        death_(
+            *reinterpret_cast<const std::atomic<std::uint32_t>*>(&front_.bytes()[death_offset])) {
     keep_private(ring_.bytes());
-    keep_private(page_.bytes());
+    keep_private(front_.bytes());
   }
 
   [[nodiscard]] std::byte* start() const override { return ring_.bytes().data(); }
@@ -56,10 +58,13 @@ class Outgoing final : public core::PairMemory {
   [[nodiscard]] bool peer_is_alive() const override {
     return (death_.load(std::memory_order_relaxed) & FUTEX_TID_MASK) != 0;
   }
+  [[nodiscard]] bool peer_is_attentive() const override {
+    return reinterpret_cast<const ipc::Channel*>(front_.bytes().data())->has_waiter();
+  }
 
  private:
   Mapping ring_;
-  Mapping page_;
+  Mapping front_;
   const std::atomic<std::uint32_t>& death_;
 };
 

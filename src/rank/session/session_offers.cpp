@@ -1,5 +1,6 @@
 // Offers a synchronous or a long message to a neighbour, as core/match/pair_offer.hpp describes.
 #include "rank/memory/page_check.hpp"
+#include "rank/session/post_patience.hpp"
 #include "rank/session/session.hpp"
 
 namespace orrery::rank {
@@ -50,6 +51,7 @@ std::optional<PairOffer> Session::offer_from_pool(Lock& held, const Intent& inte
   const ByteSpan block = send_pool_.take_for_neighbours(data.size());
   if (block.empty()) return {};
   entry->first = block;
+  channel_->note_test(Clock::now());
   held.unlock();
   const bool is_copied = copy_buffer(block.data(), data);
   held.lock();
@@ -70,8 +72,9 @@ std::optional<PairOffer> Session::negotiate(Lock& held, const Intent& intent,
                                             const wire::SendCommand& command, PairRecord kind,
                                             ByteView payload) {
   const auto copy = [](std::byte* target, ByteView source) { return copy_buffer(target, source); };
-  const Instant end = Clock::now() + PairSender::patience_with_offer(
-                                         kind == PairRecord::enquiry ? 0 : command.buffer.length);
+  const std::size_t copied = kind == PairRecord::enquiry ? 0 : command.buffer.length;
+  PostPatience for_answer(PairSender::patience_with_offer(copied), waits_.layout());
+  std::optional<PostPatience> for_receive;
   while (may_use_ring(intent, command) &&
          intent.members->table.peer_of(intent.peer) == command.peer) {
     std::optional<PairOffer> offer;
@@ -82,10 +85,16 @@ std::optional<PairOffer> Session::negotiate(Lock& held, const Intent& intent,
       waits_.pause();
       held.lock();
       progress_.drain();
-      if (Clock::now() >= end) break;
+      if (!for_answer.lasts(reports_.pairs() != nullptr &&
+                            reports_.pairs()->sender().is_attentive(command.peer))) {
+        break;
+      }
       continue;
     }
-    while (offer->verdict() == PairOffer::Verdict::open && Clock::now() < end) {
+    // Most answers come sooner than the receiver's channel could be looked at.
+    for (int looks = 0;
+         offer->verdict() == PairOffer::Verdict::open &&
+         (++looks % 16 != 0 || for_answer.lasts(offer->memory->peer_is_attentive()));) {
       // The receiver may be making an offer of its own.
       if (!reports_.has_input()) {
         waits_.pause();
@@ -97,7 +106,8 @@ std::optional<PairOffer> Session::negotiate(Lock& held, const Intent& intent,
     held.lock();
     if (reports_.pairs() != nullptr) reports_.pairs()->sender().end_offer(*offer);
     if (verdict == PairOffer::Verdict::accepted) return offer;
-    if (Clock::now() >= end) break;
+    if (!for_receive) for_receive.emplace(PairSender::patience_with_offer(copied));
+    if (verdict != PairOffer::Verdict::declined || !for_receive->lasts(false)) break;
   }
   return std::nullopt;
 }

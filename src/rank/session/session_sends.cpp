@@ -3,6 +3,7 @@
 // A page of the caller's may be slow to come in, and must not be waited for under the lock. A short
 // buffer is touched first, so that its send takes the lock only once.
 #include "rank/memory/page_check.hpp"
+#include "rank/session/post_patience.hpp"
 #include "rank/session/session.hpp"
 
 namespace orrery::rank {
@@ -63,20 +64,20 @@ inline bool Session::put_into_ring(Lock& held, const Intent& intent, wire::SendC
 /// Waits for the message's pages, and then for room.
 [[gnu::noinline]] bool Session::wait_for_ring(Lock& held, const Intent& intent,
                                               wire::SendCommand& command, ByteView data) {
-  for (std::optional<Instant> end;;) {
+  for (std::optional<PostPatience> patience;;) {
     held.unlock();
-    const bool is_good = end || is_usable(data, Use::read);
-    if (end) waits_.pause();
+    const bool is_good = patience || is_usable(data, Use::read);
+    if (patience) waits_.pause();
     held.lock();
     if (!is_good || !is_current(*intent.members)) return false;
     command.peer = intent.members->table.peer_of(intent.peer);
     const Route route = try_ring(intent, command, data);
     if (route == Route::ring || route == Route::agent) return route == Route::ring;
     core::PairSender& sender = reports_.pairs()->sender();
-    const Instant now = Clock::now();
-    if (!end) end = now + sender.patience(command.peer, route);
+    if (!patience) patience.emplace(sender.patience(command.peer, route), waits_.layout());
     if (route == Route::behind) commands_.wake_agent(ipc::AgentState::batching);
-    if (now >= *end) {
+    // A receiver that looks and yet makes no room has too many messages that nobody wants.
+    if (!patience->lasts(route == Route::behind && sender.is_attentive(command.peer))) {
       found_memory_for([&] { sender.give_up(command.peer, route); });
       return false;
     }

@@ -132,7 +132,9 @@ bool Waits::give_way(const std::function<bool()>& holds, Instant now) {
 }
 
 void Waits::pause() {
-  if (layout() != wire::CoreLayout::full || !serve_agent(Clock::now())) spin_pause();
+  const Instant now = Clock::now();
+  channel_.note_test(now);
+  if (!serve_agent(now)) spin_pause();
 }
 
 bool Waits::serve_agent(Instant now) {
