@@ -61,6 +61,10 @@ PairSender::Prospect PairSender::prospect_of_offer(const wire::SendCommand& comm
   if (command.protocol != Protocol::automatic || command.buffer.length > longest_offer)
     return Prospect::none;
   Pair& pair = pair_with(command.peer);
+  if (suits(command, command.buffer.length) &&
+      (!pair.writer || command.buffer.length <= pair.writer->ring().payload_limit())) {
+    return Prospect::none;
+  }
   if (!pair.writer) want(pair, 0);
   // A ring that is shut is waited for, or a stream of such sends would never get back to it.
   if (!pair.writer || !(is_open(pair, command.context) || pair.memory->peer_is_attentive()))

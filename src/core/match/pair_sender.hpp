@@ -75,8 +75,8 @@ class PairSender {
     doubtful,  ///< An enquiry should come before a long copy.
     good,      ///< The last offer was accepted.
   };
-  /// For a message to a neighbour that doesn't suit a ring. Unless it is `none`, the caller goes on
-  /// to `note_outcome`.
+  /// For a message to a neighbour that `send` has not taken. Unless it is `none`, the caller goes
+  /// on to `note_outcome`.
   Prospect prospect_of_offer(const wire::SendCommand& command);
   /// Whether the message is too long for an offer that holds its bytes.
   [[nodiscard]] bool needs_pool(const wire::SendCommand& command) const {

@@ -13,9 +13,10 @@ using wire::PairRecord;
 PairSender::Prospect Session::prospect_of_offer(const Intent& intent,
                                                 const wire::SendCommand& command) {
   PairSender::Prospect prospect = PairSender::Prospect::none;
-  if (intent.fingerprint == nullptr && !PairSender::suits(command, command.buffer.length) &&
-      reports_.pairs() != nullptr && reports_.pairs()->sender().is_neighbour(command.peer) &&
-      may_use_ring(intent, command)) {
+  const bool may_need_offer =
+      command.synchronous != 0 || command.buffer.length > wire::inline_limit;
+  if (intent.fingerprint == nullptr && may_need_offer && reports_.pairs() != nullptr &&
+      reports_.pairs()->sender().is_neighbour(command.peer) && may_use_ring(intent, command)) {
     found_memory_for([&] { prospect = reports_.pairs()->sender().prospect_of_offer(command); });
   }
   return prospect;

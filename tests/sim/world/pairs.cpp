@@ -67,7 +67,7 @@ std::optional<wire::CompletionReport> Pairs::send(const wire::SendCommand& comma
     return offer(command, operation, copy);
   const core::PairSender::Route route = sender.send(command, operation.content, copy);
   if (route > core::PairSender::Route::agent) sender.give_up(command.peer, route);
-  if (route != core::PairSender::Route::ring) return std::nullopt;
+  if (route != core::PairSender::Route::ring) return offer(command, operation, copy);
   world_.timeline.trace("{} is in its pair's ring", operation);
   return sender.report_of(command);
 }
