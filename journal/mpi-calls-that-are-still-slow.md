@@ -17,7 +17,7 @@ The receiver accepts it with a compare-and-swap if a receive is posted. Otherwis
 
 On two cores it gained nothing. Probably the receiver is lending its core just when the offer comes, so a pair that has once gone through the agent stays there.
 A review also found a wrong answer: the send succeeded though the receive's buffer then refused the copy, and the message stayed unmatched.
-The simulation makes no offers, and the branch's own test hangs where a rank sends to itself. The code is on `s5/offers-in-rings-mended`, with a fix for the wrong answer.
+The simulation makes no offers, and the branch's own test hangs where a rank sends to itself. The code is on `s5/offers-in-rings-mended`, with a fix for the wrong answer. [A later design](offers-in-rings.md) is in the product.
 
 ## Making a communicator
 

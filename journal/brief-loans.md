@@ -1,0 +1,62 @@
+# Brief loans
+
+**Decision.** A thread that tests, or that waits for a short cut's message, lends its core as soon as it knows that the agent has work, and only until that is done.
+[The data path](../docs/data-path.md#brief-loans) describes what was built.
+
+## The problem
+
+With a rank on every core, three guesses decided when the agent got a core. A waiter that expected a direct message kept its core for 2 ms. A tester lent its own only if its tests were under 1 us apart.
+And a sender gave a full ring 30 us. Whatever needed the agent meanwhile waited for the stand-by thread, or for a batch: 0.4 to 1.2 ms for each turn. Eight reads with 20 us of compute between tests took three to five times Open MPI's time.
+A rank had to guess because it could see only its own commands, and nothing of the agent's sockets.
+
+## How a rank can know
+
+| Option | Verdict |
+|---|---|
+| Lend blindly at each failed test | Argued. Two switches cost 5.5 us, mostly for nothing. |
+| The sender says on the direct connection that it has used the agent | Argued. It costs a packet, and misses reads and pairs without a connection. |
+| The stand-by thread watches the sockets whenever the lock is left | Argued. It costs a call for each loan, and a wake-up for each message. |
+| Hand the agent's epoll to the ranks | A rank could take its events. |
+| **An outer epoll, edge-triggered, and one shared word for commands** | Chosen. The kernel tells just one rank, so there is no herd, and an empty look takes no lock. |
+
+## What it costs a program that overlaps
+
+Larkspur tests eight reads between pieces of 50 us. It doesn't care how soon they end, and the agent's batches serve them in less time than loans do. Three alternating runs on a quiet 32-core EPYC virtual machine, at 3x8:
+
+| A failed test lends | Full step, ms | Other CPU, s a machine | Short step |
+|---|---|---|---|
+| As before | 504, 512, 494 | 0.74, 0.74, 0.69 | 14.5, 14.8, 14.5 |
+| Whenever the agent has work | 534, 529, 521 | 0.96, 0.94, 0.89 | 15.2, 15.2, 15.2 |
+| The same, but only after a pause of the square of its gap over 20 us | 508, 522, 518 | 0.85, 0.92, 0.91 | 15.0, 15.6, 15.0 |
+| Never | 515, 506, 495 | 0.77, 0.76, 0.71 | 14.8, 15.1, 14.6 |
+
+The guess had been that a third as many loans would cost a third as much. They cost two thirds.
+The kind of test tells nothing either, as Larkspur tests single requests just as a blocked program does. What sets it apart is that it also computes for long stretches without a call.
+So `TestPolicy` exempts such a thread, while its tests are further apart than a loan is long. That is still a guess. A program that has long stretches and yet depends on its reads' latency gains nothing if its tests are over 25 us apart.
+
+Never lending also lost what the old rule gave to a tight loop. A block of 5 MB between neighbours that test took 3.95 ms against 2.1, as the sender no longer counted as waiting and so got no chunks. A tester now says so in its channel.
+
+## Through MPI
+
+`MPI_Testall` and `MPI_Testany` looked at their requests before they made progress, and so reported an end one call late. That was not timed by itself.
+A thread that posts still sleeps on the lock while those that poll take it in turns, which may be why four threads miss their target.
+
+## Measurements
+
+These are medians of three runs on that machine, with four jobs of eight cores side by side, which slowed all contenders and blurs small differences. They are of the first version, in which every failed test lent.
+
+| us | Before | After | Open MPI |
+|---|---|---|---|
+| Eight reads, 20 us between tests, 2x4 | 947 | 314 | 316 |
+| The same with 50 us | 1,170 | 320 | 399 |
+| Four threads with `MPI_Issend` and `MPI_Test`, between machines | 2,090 | 1,760 | 796 |
+| 8 B to each of seven ranks, 2x4 | 752 | 83 | 65 |
+| Eight halos for each of three neighbours and an allreduce, 2x4 | 723 | 260 | 206 |
+| The same with thirty | 1,470 | 272 | 630 |
+| 300 KB with 5 us between tests, 1x8 | 1,080 | 134 | 77 |
+| The same, 2x4 | 3,010 | 241 | 201 |
+| 300 KB, two threads that test | 2,480 | 1,110 | 536 |
+| `MPI_Ssend` of 8 B, 1x8 | 38 | 2.0 | 1.3 |
+| 8 B to oneself | 15 | 1.4 | 0.3 |
+
+With holding and offers switched off, the halos took 285 and 367, 300 KB at 1x8 took 983, and `MPI_Ssend` 28.
