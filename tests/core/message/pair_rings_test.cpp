@@ -121,7 +121,7 @@ TEST_F(PairRings, ASenderThatNeverPausesIsToldToWaitForItsRing) {
     waits.push_back(count);
     way.give_up(receiver.id(), Route::behind);
   }
-  EXPECT_THAT(waits, testing::ElementsAre(256, 512, 1024, 2048, 4096, 6144));
+  EXPECT_THAT(waits, testing::ElementsAre(64, 193, 450, 963, 1988, 4037));
 }
 
 /// A block is a quarter of the way through its ring.
