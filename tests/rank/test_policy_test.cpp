@@ -36,6 +36,14 @@ TEST_F(Tests, BetweenPiecesOfALongStepLeaveTheWorkToTheAgent) {
   for (int step = 0; step < 3; ++step) EXPECT_EQ(passes(1, 200ms) + passes(4000, 50us), 0);
 }
 
+TEST_F(Tests, CountALongStretchThatEndsInAWait) {
+  passes(1, 0us);
+  now += 200ms;
+  policy.note_wait(now, now + 50ms);
+  now += 50ms;
+  EXPECT_EQ(passes(4000, 50us), 0);
+}
+
 TEST_F(Tests, LendSoonAfterALongStretchIfLittleLiesBetweenThem) {
   passes(1, 0us);
   passes(1, 200ms);
@@ -46,7 +54,8 @@ TEST_F(Tests, ForgetALongStretchAndIgnoreALongWait) {
   passes(1, 0us);
   passes(1, 2ms);
   passes(200, 50us);
-  policy.note_absence(now += 1s);
+  policy.note_wait(now, now + 1s);
+  now += 1s;
   EXPECT_EQ(passes(100, 50us), 100);
 }
 

@@ -16,21 +16,25 @@ namespace orrery::rank {
 class TestPolicy {
  public:
   void note_miss(Instant now) {
-    const Duration gap = now - std::exchange(left_at_, now);
-    if (left_at_ - gap != Instant{} && gap >= long_stretch)
-      overlaps_until_ = std::max(overlaps_until_, now + std::min(4 * gap, longest_memory));
+    const Duration gap = note_call(now);
     if (gap >= loan_time) computed_at_ = now;
     if (gap >= shortest_work) worked_at_ = now;
   }
   void note_hit() { worked_at_ = left_at_; }
-  /// The thread has waited or has been off its core, which is no compute.
+  /// The stretch before it counts, as a step's tests may all be over before its longest.
+  void note_wait(Instant start, Instant end) {
+    note_call(start);
+    note_absence(end);
+  }
+  /// The thread has been off its core, which is no compute.
   void note_absence(Instant until) { left_at_ = until; }
 
   /// One pass over some requests is over before this turns true.
   [[nodiscard]] bool may_lend() const {
     return left_at_ >= overlaps_until_ || left_at_ - computed_at_ >= loan_time;
   }
-  /// Whether it has done nothing but test for a while. Its core is then free for any other work too.
+  /// Whether it has done nothing but test for a while. Its core is then free for any other work
+  /// too.
   [[nodiscard]] bool is_idle() const { return left_at_ - worked_at_ >= 2 * loan_time; }
 
  private:
@@ -40,6 +44,14 @@ class TestPolicy {
   static constexpr Duration long_stretch = 1ms;
   static constexpr Duration longest_memory = 2s;
   static constexpr Duration shortest_work = 3us;
+
+  Duration note_call(Instant now) {
+    const Instant before = std::exchange(left_at_, now);
+    const Duration gap = now - before;
+    if (before != Instant{} && gap >= long_stretch)
+      overlaps_until_ = std::max(overlaps_until_, now + std::min(4 * gap, longest_memory));
+    return gap;
+  }
 
   Instant left_at_;
   Instant worked_at_;

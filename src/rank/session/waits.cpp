@@ -58,7 +58,7 @@ bool Waits::spin_then_sleep(const std::function<bool()>& holds, const Deadline& 
   Instant now = start;
   const absl::Cleanup count_wait = [&] {
     channel_.add_wait(now - start);
-    test_policy.note_absence(now);
+    test_policy.note_wait(start, now);
   };
   WaitPolicy policy(now, layout_.load(std::memory_order_relaxed));
   const bool has_own_core = layout() != wire::CoreLayout::unknown;
