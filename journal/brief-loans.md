@@ -34,6 +34,9 @@ The guess had been that a third as many loans would cost a third as much. They c
 The kind of test tells nothing either, as Larkspur tests single requests just as a blocked program does. What sets it apart is that it also computes for long stretches without a call.
 So `TestPolicy` exempts such a thread, while its tests are further apart than a loan is long. That is still a guess. A program that has long stretches and yet depends on its reads' latency gains nothing if its tests are over 25 us apart.
 
+At first it saw a long stretch only between two tests, and so missed one that came after a step's last read. At 2x4 on a busy host, a run then had 13,000 to 19,000 more involuntary switches than before, and now has 3,000 to 4,000.
+The full step has not been timed on a quiet machine with this policy.
+
 Never lending also lost what the old rule gave to a tight loop. A block of 5 MB between neighbours that test took 3.95 ms against 2.1, as the sender no longer counted as waiting and so got no chunks. A tester now says so in its channel.
 
 ## Through MPI
