@@ -124,8 +124,8 @@ bool PairBroker::grant(Endpoint& sender, const wire::PairCommand& command) {
   if (environment_.tracer.recording() || environment_.settings.protocol != Protocol::automatic)
     return false;
   Endpoint* receiver = endpoints_.in(command.peer.slot);
-  if (receiver == nullptr || receiver->id != command.peer ||
-      !receiver->session || !may_talk(sender, *receiver)) {
+  if (receiver == nullptr || receiver->id != command.peer || !receiver->session ||
+      !may_talk(sender, *receiver)) {
     return false;
   }
   const Ends ends{sender.id.slot, command.peer.slot};
