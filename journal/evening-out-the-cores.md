@@ -113,6 +113,9 @@ With evening, a last rank is seldom one that was queued. It is on a machine that
 The second is invisible to wall and CPU time, and so are interrupts where the kernel charges them to the thread that they interrupt.
 The median machine's 65 ms over the floor are now the mean of what the agent and the tunnel take, so they fall only if those do less. Orrery's threads used 20 ms more with evening, or 2.5 for each rank. Why was not looked into.
 
+**It is not the default yet.** With it, the fault plans `lent-cores` and `bulk-spare-cores` had no violation in 32 faults, but 260 of 165,328 transfers were late, by up to 3.8 times their bound.
+That host was overloaded, and no run without evening was made beside it. So those two plans have yet to be compared on a quiet host.
+
 ## Wrong guesses
 
 - The first policy bounded each rank's delay by that of the worst rank of the whole machine. A rank that was alone on a bad core in its NUMA node then made all others look alike, and stopped their moves. A unit test found it.
