@@ -231,6 +231,41 @@ TEST(Fairness, LiveReceiversPassThoseThatAreCutOff) {
   }
 }
 
+/// Six blocks between machines 0 and 1 wait out an outage. One between 0 and 2 then meets them.
+void meet_a_backlog(bool inward, const std::function<void(Ports&)>& outage) {
+  Ports world(3);
+  const auto transfer = [&](std::size_t other) -> Operation& {
+    return world.transfer(inward ? other : 0, inward ? 0 : other, 4 * mebibyte);
+  };
+  const Operation& first = transfer(1);
+  for (int count = 1; count < 6; ++count) transfer(1);
+  world.run_for(5ms);
+  outage(world);
+  ASSERT_EQ(world.outcome(first), Cause::none);
+  EXPECT_EQ(world.outcome(transfer(2), 117ms), Cause::none) << "inward " << inward;
+  world.expect_all_to_end();
+}
+
+TEST(Fairness, ABlockPassesTheBacklogOfACut) {
+  for (const bool inward : {false, true}) {
+    meet_a_backlog(inward, [](Ports& world) {
+      Outage& cut = world.cut({1}, {0});
+      world.run_for(1500ms);
+      world.heal(cut);
+    });
+  }
+}
+
+TEST(Fairness, ABlockPassesTheBacklogOfAPause) {
+  for (const bool inward : {false, true}) {
+    meet_a_backlog(inward, [](Ports& world) {
+      world.pause(1);
+      world.run_for(1500ms);
+      world.wake(world.agent(1));
+    });
+  }
+}
+
 /// In each job, one such payload fills less than half of the first window, and two don't fit.
 TEST(Fairness, EagerPayloadsOpenTheWindowThatTheyWaitFor) {
   for (const auto& [machines, length] :

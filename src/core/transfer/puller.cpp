@@ -186,6 +186,9 @@ void Puller::tick(Duration elapsed) {
   for (auto& [id, route] : routes_) {
     Machine& machine = directory_[id];
     if (directory_.is_self(machine)) continue;
+    // On a very long link, answers always look held up.
+    if (machine.answers_are_held_up() && machine.lease.round_trip() < tick_interval)
+      route.held_up_at = environment_.now;
     if (route.on_lanes == 0) route.may_have_drop = false;
     if (keeps_a_drop_waiting(route)) {
       links_.reconnect(machine);

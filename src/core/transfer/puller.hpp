@@ -241,6 +241,7 @@ class Puller final : CopyClient {
     ByteProgress progress;
     /// Those in a row that have ended soon, with slices on their lanes, and no damage or landing.
     int fruitless_connections = 0;
+    Instant held_up_at{-1h};  ///< When the source was last seen not to answer.
     bool listed = false;
   };
 
@@ -271,6 +272,7 @@ class Puller final : CopyClient {
   bool may_take_large_turn(Route& route);
   bool take_large_turn();
   void probe(Machine& machine, Route& route);
+  [[nodiscard]] bool is_catching_up(const Route& route) const;
   void serve(Machine& machine, Route& route, FairQueue& turns, std::uint64_t most);
   /// Returns the slice's length.
   std::uint64_t ask(Machine& machine, Route& route, PoolIndex index, std::uint64_t most);

@@ -14,6 +14,8 @@ constexpr std::uint64_t most_landing_bytes = mebibyte;
 /// The transfers that have waited for that return this many at a time, since they may have to wait
 /// again. So the work of a round does not grow with their number.
 constexpr int most_resumed = 1024;
+/// Promise 5 sets transfers apart for 2 s after an outage. The rest is for seeing that it is over.
+constexpr Duration time_to_catch_up = 1s;
 
 /// One thread copies a slice, and only once it is registered. So a few transfers are cut finely
 /// enough to keep every lane busy, and to have little left to copy after the last registration.
@@ -185,6 +187,13 @@ void Puller::probe(Machine& machine, Route& route) {
   serve(machine, route, route.large, IngressScheduler::probe_bytes);
 }
 
+/// What has piled up in an outage would ideally have ended long ago, so the bounds of other
+/// machines' transfers make no allowance for it. All of it then has one transfer's share of a port.
+bool Puller::is_catching_up(const Route& route) const {
+  return environment_.now <
+         std::max(route.held_up_at, environment_.clock.woke_at()) + time_to_catch_up;
+}
+
 void Puller::serve(Machine& machine, Route& route, FairQueue& turns, std::uint64_t most) {
   const PoolIndex index = turns.front();
   Transfer& transfer = transfers_[index];
@@ -257,13 +266,14 @@ std::uint64_t Puller::ask(Machine& machine, Route& route, PoolIndex index, std::
                spread_over_lanes(pull.target.length, transfer.asked, sharers, has_idle_cores)),
       route.source.longest_slice());
 
-  wire::FetchFrame fetch{.protocol = Protocol::eager,
-                         .slice = {++last_slice_.value},
-                         .source = pull.sequence.value,
-                         .offset = pull.source_offset + slice.range.offset,
-                         .length = static_cast<std::uint32_t>(slice.range.length),
-                         .transfers = static_cast<std::uint32_t>(sharers),
-                         .reach = pull.target.length - slice.range.offset};
+  wire::FetchFrame fetch{
+      .protocol = Protocol::eager,
+      .slice = {++last_slice_.value},
+      .source = pull.sequence.value,
+      .offset = pull.source_offset + slice.range.offset,
+      .length = static_cast<std::uint32_t>(slice.range.length),
+      .transfers = is_catching_up(route) ? 1 : static_cast<std::uint32_t>(sharers),
+      .reach = pull.target.length - slice.range.offset};
   if (transfer.confirmation == Confirmation::owed) fetch.confirms = machine.link.connection_mark();
   if (pull.purpose == Pull::Purpose::read) {
     fetch.owner = pull.report.peer.slot;
