@@ -1,6 +1,7 @@
 // Which cores each machine, rank and agent gets.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "bootstrap/process.hpp"
@@ -11,8 +12,16 @@ namespace orrery::launch {
 
 using bootstrap::Cores;
 
-/// The physical cores that this process may use, neighbours together, each as its threads.
-using Topology = std::vector<Cores>;
+struct PhysicalCore {
+  Cores threads;
+  int node = 0;  ///< Its NUMA node.
+};
+
+/// What this process may use of the host.
+struct Topology {
+  std::vector<PhysicalCore> cores;  ///< Neighbours come together.
+  std::optional<double> quota;      ///< The processor time that it may take, in cores.
+};
 
 Topology discover_topology();
 
@@ -31,7 +40,7 @@ struct MachineCores {
 };
 
 /// Deals the cores out to `machines` machines. A "core" is a physical one with all its threads
-/// where the host has enough of those, and otherwise one hardware thread.
+/// where the host has enough of those for the ranks, and otherwise one hardware thread.
 Outcome<std::vector<MachineCores>> share_cores(const Topology& topology, int machines,
                                                const Options& options);
 

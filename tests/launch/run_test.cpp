@@ -135,13 +135,14 @@ TEST(Run, AStalledReaderHoldsUpNoStopAndMissesNothing) {
 }
 
 TEST(Run, ARankIsPinnedToOneCoreAndToldTheSpareOnes) {
-  const launch::Topology topology = launch::discover_topology();
+  const auto topology = launch::discover_topology().cores;
   if (topology.size() < 2) GTEST_SKIP() << "needs two cores";
   Command job(orrery_run("--bind core --cores-per-machine 2",
                          shell("echo $(nproc) $ORRERY_RANK_CORES $ORRERY_SPARE_CORES")));
   EXPECT_EQ(job.wait(), 0);
-  EXPECT_EQ(job.output(), fmt::format("{} {} {}\n", topology[0].size(), fmt::join(topology[0], ","),
-                                      fmt::join(topology[1], ",")));
+  EXPECT_EQ(job.output(),
+            fmt::format("{} {} {}\n", topology[0].threads.size(),
+                        fmt::join(topology[0].threads, ","), fmt::join(topology[1].threads, ",")));
 }
 
 TEST(Run, AProgramThatCannotRunIsNamedOnce) {

@@ -39,13 +39,15 @@ std::uint64_t ranks_here(const JobShape& job) {
   return static_cast<std::uint64_t>(machines_here(job)) * job.ranks_per_machine;
 }
 
-bool has_spare_cores(const HostFacts& host, const JobShape& job) {
-  return host.cores / machines_here(job) > job.ranks_per_machine;
+/// As the launcher would deal them.
+launch::MachineCores cores_of_machine(const HostFacts& host, const JobShape& job) {
+  const launch::Options options{.ranks_per_machine = job.ranks_per_machine};
+  return launch::share_cores(host.topology, machines_here(job), options).value().back();
 }
 
 /// If so, the agent has a copy worker on each core.
 bool has_core_for_each_rank(const HostFacts& host, const JobShape& job) {
-  return host.cores / machines_here(job) >= job.ranks_per_machine;
+  return cores_of_machine(host, job).layout != wire::CoreLayout::unknown;
 }
 
 std::uint64_t couriers_per_rank(const HostFacts& host, const JobShape& job) {
@@ -108,11 +110,11 @@ Diagnosis check_open_files(const HostFacts& host, const JobShape& job) {
 }
 
 std::uint64_t tasks_needed(const HostFacts& host, const JobShape& job) {
-  const std::uint64_t bulk_lanes = has_core_for_each_rank(host, job)
-                                       ? host.cores
-                                       : further_unplaced_workers * machines_here(job);
-  const std::uint64_t polling_threads =
-      has_core_for_each_rank(host, job) && !has_spare_cores(host, job) ? ranks_here(job) : 0;
+  const launch::MachineCores cores = cores_of_machine(host, job);
+  const std::uint64_t threads = cores.ranks.size() * machines_here(job);
+  const std::uint64_t bulk_lanes =
+      has_core_for_each_rank(host, job) ? threads : further_unplaced_workers * machines_here(job);
+  const std::uint64_t polling_threads = cores.layout == wire::CoreLayout::full ? threads : 0;
   return (tasks_per_rank + couriers_per_rank(host, job)) * ranks_here(job) +
          tasks_per_machine * machines_here(job) + tasks_per_job + bulk_lanes + polling_threads;
 }
@@ -188,35 +190,61 @@ Diagnosis check_interfaces(const HostFacts& host, const JobShape& job) {
           "If that is not the fast network, name the right one in --listen or ORRERY_LISTEN."};
 }
 
+Diagnosis check_datagrams(const HostFacts& host, const JobShape&) {
+  return {"heartbeats", good,
+          fmt::format("an agent's socket holds {} of them", format_bytes(host.datagram_bytes))};
+}
+
+Diagnosis check_memory(const HostFacts& host, const JobShape& job) {
+  return {"memory", good,
+          fmt::format("the host and its control groups allow {}, or {} for each rank",
+                      format_bytes(host.memory_bytes),
+                      format_bytes(host.memory_bytes / ranks_here(job)))};
+}
+
 Diagnosis check_spare_cores(const HostFacts& host, const JobShape& job) {
   const char* subject = "spare cores";
   const int machines = machines_here(job);
-  const int share = host.cores / machines;
   const auto wanted = static_cast<int>(ranks_here(job)) + machines;
-  if (!has_spare_cores(host, job)) {
+  const auto& [cores, quota] = host.topology;
+  const launch::MachineCores dealt = cores_of_machine(host, job);
+  int threads = 0;
+  int spare = 0;
+  for (const launch::PhysicalCore& core : cores) {
+    threads += static_cast<int>(core.threads.size());
+    spare += std::ranges::count(dealt.spare, core.threads.back()) > 0 ? 1 : 0;
+  }
+  if (quota && *quota < std::min(wanted, threads)) {
+    return {subject, warning,
+            fmt::format("a control group allows {:.1f} cores' time for {}, so {}", *quota,
+                        count_of(ranks_here(job), "rank"),
+                        *quota < wanted - machines ? "the job will be throttled"
+                                                   : "agents will sleep between messages"),
+            fmt::format("For the lowest latency, raise the quota to {} cores.", wanted)};
+  }
+  if (dealt.spare.empty()) {
+    const int share = static_cast<int>(cores.size()) / machines;
     return {subject, warning,
             fmt::format("{} for {} and {}, so agents will sleep between messages",
-                        count_of(host.cores, "core"), count_of(ranks_here(job), "rank"),
+                        count_of(cores.size(), "core"), count_of(ranks_here(job), "rank"),
                         count_of(machines, "agent")),
             share > 1 ? fmt::format("For the lowest latency, run at most {} on each machine.",
                                     count_of(share - 1, "rank"))
                       : fmt::format("For the lowest latency, give the job {} cores.", wanted)};
   }
-  if (host.core_quota && *host.core_quota < wanted) {
-    return {subject, warning,
-            fmt::format("the control group allows {:.1f} cores' time, so polling agents will be "
-                        "throttled",
-                        *host.core_quota),
-            fmt::format("Raise the quota to {} cores, or run with `--bind none`.", wanted)};
+  if (threads - host.load < wanted) {
+    return {
+        subject, warning,
+        fmt::format("{}, but other work keeps {:.0f} busy", count_of(threads, "core"), host.load),
+        "Wait for it to end, or run with `--bind none`, so that nothing is pinned or polls."};
   }
-  if (host.cores - host.load < wanted) {
-    return {subject, warning,
-            fmt::format("{}, but other work keeps {:.0f} busy", count_of(host.cores, "core"),
-                        host.load),
-            "Wait for it to end, or run with `--bind none`, so that nothing is pinned or polls."};
+  if (ranks_here(job) > cores.size()) {
+    return {subject, good,
+            fmt::format("{} share {}, and each agent has {}", count_of(ranks_here(job), "rank"),
+                        count_of(cores.size(), "physical core"),
+                        count_of(dealt.spare.size(), "hardware thread"))};
   }
-  return {subject, good,
-          fmt::format("{} left for each agent", count_of(share - job.ranks_per_machine, "core"))};
+  return {subject, good, fmt::format("{} left for each agent", count_of(spare, "core"))};
 }
 
 }  // namespace
@@ -225,7 +253,8 @@ std::vector<Diagnosis> examine(const HostFacts& host, const JobShape& job) {
   std::vector<Diagnosis> diagnoses;
   for (const auto check :
        {check_agent, check_cross_process_access, check_process_handles, check_open_files,
-        check_tasks, check_pipes, check_shared_memory, check_interfaces, check_spare_cores}) {
+        check_tasks, check_pipes, check_memory, check_shared_memory, check_interfaces,
+        check_datagrams, check_spare_cores}) {
     diagnoses.push_back(check(host, job));
   }
   return diagnoses;

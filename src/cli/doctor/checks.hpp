@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/settings.hpp"
+#include "launch/layout.hpp"
 
 namespace orrery::cli {
 
@@ -22,6 +23,7 @@ struct HostFacts {
 
   std::uint64_t open_files = 0;
   bool memory_is_limited = false;  ///< By `ulimit -v` or `ulimit -d`.
+  std::uint64_t memory_bytes = 0;  ///< Of the host, or of a control group.
   std::uint64_t tasks = 0;         ///< Processes and threads.
 
   bool couriers = true;  ///< The setting.
@@ -32,13 +34,13 @@ struct HostFacts {
   Outcome<> shared_memory;  ///< An allocator's arena can be made and mapped.
   std::uint64_t shm_free_bytes = 0;
 
-  Outcome<> loopback;                   ///< TCP and UDP.
-  Outcome<std::string> outward;         ///< Where an agent would listen for other hosts.
+  Outcome<> loopback;                ///< TCP and UDP.
+  std::uint64_t datagram_bytes = 0;  ///< What an agent gets for heartbeats that it has yet to read.
+  Outcome<std::string> outward;      ///< Where an agent would listen for other hosts.
   std::vector<std::string> interfaces;  ///< Those that are up, but for loopback.
 
-  int cores = 0;  ///< Hardware threads that this process may use.
-  std::optional<double> core_quota;
-  double load = 0;  ///< How many of `cores` other work keeps busy.
+  launch::Topology topology;
+  double load = 0;  ///< How many of its threads other work keeps busy.
 };
 
 /// The job that the host is judged for.

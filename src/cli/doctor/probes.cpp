@@ -15,6 +15,7 @@
 #include <sstream>
 #include <thread>
 
+#include "base/control_groups.hpp"
 #include "bootstrap/installation.hpp"
 #include "bootstrap/listen_address.hpp"
 #include "cli/doctor/checks.hpp"
@@ -155,13 +156,13 @@ Outcome<std::string> try_outward_address() {
       });
 }
 
-/// The control group's limit, in cores.
-std::optional<double> read_core_quota() {
-  double quota = 0;
-  double period = 0;
-  const bool limited =
-      static_cast<bool>(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period);
-  return limited && period > 0 ? std::optional{quota / period} : std::nullopt;
+/// The kernel grants at most `net.core.rmem_max`, and reports twice of what it has granted.
+std::uint64_t read_datagram_bytes() {
+  const auto sockets = os::open_agent_sockets(bootstrap::loopback_address());
+  int bytes = 0;
+  socklen_t length = sizeof(bytes);
+  if (sockets) ::getsockopt(sockets->datagrams.get(), SOL_SOCKET, SO_RCVBUF, &bytes, &length);
+  return bytes / 2;
 }
 
 }  // namespace
@@ -182,7 +183,8 @@ HostFacts HostFacts::probe(const Settings& settings) {
   host.memory_is_limited = is_limited(RLIMIT_AS) || is_limited(RLIMIT_DATA);
   host.tasks =
       std::min({limit_on_processes(), read_number("/proc/sys/kernel/pid_max").value_or(UINT64_MAX),
-                read_number("/sys/fs/cgroup/pids.max").value_or(UINT64_MAX)});
+                GroupLimits::of_this_process().tasks});
+  host.memory_bytes = usable_memory();
 
   host.couriers = settings.couriers;
   read_pipe_limits(host);
@@ -196,13 +198,13 @@ HostFacts HostFacts::probe(const Settings& settings) {
   host.shm_free_bytes = error ? 0 : available;
 
   host.loopback = try_loopback();
+  host.datagram_bytes = read_datagram_bytes();
   host.outward = try_outward_address();
   host.interfaces = bootstrap::outward_interface_names();
 
   cpu_set_t allowed{};
   ::sched_getaffinity(0, sizeof(allowed), &allowed);
-  host.cores = CPU_COUNT(&allowed);
-  host.core_quota = read_core_quota();
+  host.topology = launch::discover_topology();
   host.load = count_busy_cores(allowed);
   return host;
 }

@@ -10,11 +10,18 @@ using testing::ContainsRegex;
 using testing::HasSubstr;
 using Health = Diagnosis::Health;
 
+launch::Topology cores(int count, int threads_per_core = 1) {
+  launch::Topology topology{.cores = std::vector<launch::PhysicalCore>(count)};
+  for (int thread = 0; thread < count * threads_per_core; ++thread)
+    topology.cores[thread % count].threads.push_back(thread);
+  return topology;
+}
+
 const HostFacts healthy{.open_files = 20'000,
                         .tasks = 32'768,
                         .shm_free_bytes = 64 * gibibyte,
                         .interfaces = {"eth0"},
-                        .cores = 32};
+                        .topology = cores(32)};
 
 /// The one remedy that the host needs, which must be of that gravity.
 std::string remedy(Health health, const std::function<void(HostFacts&)>& spoil,
@@ -42,9 +49,11 @@ TEST(Doctor, EachFaultHasItsRemedy) {
               HasSubstr("pid_max"));
   EXPECT_THAT(remedy(Health::warning, [](HostFacts& host) { host.shm_free_bytes = 64 * mebibyte; }),
               HasSubstr("123 MB"));
-  EXPECT_THAT(remedy(Health::warning, [](HostFacts& host) { host.cores = 24; }),
+  EXPECT_THAT(remedy(Health::warning, [](HostFacts& host) { host.topology = cores(24); }),
               HasSubstr("at most 7 ranks"));
-  EXPECT_THAT(remedy(Health::warning, [](HostFacts& host) { host.core_quota = 2; }),
+  EXPECT_THAT(remedy(Health::warning, [](HostFacts& host) { host.topology = cores(24, 2); }),
+              HasSubstr("at most 7 ranks"));
+  EXPECT_THAT(remedy(Health::warning, [](HostFacts& host) { host.topology.quota = 2; }),
               HasSubstr("27 cores"));
 }
 
@@ -62,7 +71,7 @@ TEST(Doctor, CountsWhatCouriersTake) {
 
 TEST(Doctor, CountsAPollingThreadForEachCoreOfAFullMachine) {
   HostFacts host = healthy;
-  host.cores = 128;
+  host.topology = cores(128);
   host.tasks = 128 * 13;  // Eleven for each rank, and two for each core.
   const std::vector<Diagnosis> diagnoses = examine(host, {.machines = 1, .ranks_per_machine = 128});
   EXPECT_EQ(std::ranges::count(diagnoses, Health::broken, &Diagnosis::health), 1);
