@@ -45,9 +45,40 @@ void show_to_valgrind(ByteSpan memory) {
   VALGRIND_MAKE_MEM_DEFINED(memory.data(), memory.size());
 }
 
-/// Settles for less than `length` where address space or the size of a file is limited, and leaves
-/// half of the address space to the program.
-Outcome<std::unique_ptr<Arena>> create_arena(std::uint64_t length) {
+/// Maps a part of the file where it belongs, if the file starts at `start` and nothing else is
+/// there.
+bool map_part(const Descriptor& file, std::byte* start, std::uint64_t offset, std::uint64_t length,
+              int rights) {
+  void* part =
+      ::mmap(start + offset, length, rights, MAP_SHARED | MAP_NORESERVE | MAP_FIXED_NOREPLACE,
+             file.get(), static_cast<off_t>(offset));
+  // A core dump would touch, and so allocate, every page of a sparse file.
+  if (part != MAP_FAILED) ::madvise(part, length, MADV_DONTDUMP);
+  return part != MAP_FAILED;
+}
+
+/// Under `ulimit -v`, addresses that are reserved are taken from the program. So only the page of
+/// the mark is mapped, and the range is chosen far from where the kernel puts anything, and below
+/// any that this process has inherited.
+std::unique_ptr<Arena> create_unreserved_arena(Descriptor& file, const Arena* inherited) {
+  constexpr std::uint64_t alignment = 2 * mebibyte;
+  const std::uint64_t length = length_of(file).value_or(0);
+  void* usual = ::mmap(nullptr, page_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (usual == MAP_FAILED) return nullptr;
+  ::munmap(usual, page_bytes);
+  std::uintptr_t end = reinterpret_cast<std::uintptr_t>(usual) / 4;
+  if (inherited != nullptr)
+    end = std::min(end, reinterpret_cast<std::uintptr_t>(inherited->bytes().data()));
+  if (length <= page_bytes || length >= end / 2) return nullptr;
+  auto* start = reinterpret_cast<std::byte*>((end - length) / alignment * alignment);
+  const std::uint64_t last_page = (length - 1) / ::getpagesize() * ::getpagesize();
+  if (!map_part(file, start, last_page, length - last_page, PROT_NONE)) return nullptr;
+  return std::make_unique<Arena>(std::move(file), Mapping({start, length}), last_page);
+}
+
+/// Settles for less than `length` where address space or the size of a file is limited, and never
+/// grows beyond half of the address space.
+Outcome<std::unique_ptr<Arena>> create_arena(std::uint64_t length, const Arena* inherited) {
   for (length = std::min(length, address_space_limit() / 2);; length /= 2) {
     const auto create = [&](std::uint64_t for_mark) {
       return create_shared_memory("orrery-arena", round_up(length, page_bytes) + for_mark);
@@ -55,8 +86,11 @@ Outcome<std::unique_ptr<Arena>> create_arena(std::uint64_t length) {
     // A limit may allow just this length, and the mark's page then comes out of it.
     auto file = create(page_bytes);
     if (!file && length > page_bytes) file = create(0);
+    if (file && address_space_limit() != UINT64_MAX) {
+      if (auto arena = create_unreserved_arena(*file, inherited)) return arena;
+    }
     auto mapping = file.and_then(Mapping::reserve_for);
-    if (mapping) return std::make_unique<Arena>(std::move(*file), std::move(*mapping));
+    if (mapping) return std::make_unique<Arena>(std::move(*file), std::move(*mapping), 0);
     if (length <= mebibyte) return tl::unexpected(mapping.error());
   }
 }
@@ -72,13 +106,16 @@ Result<Arena*> Arena::of_this_process(Operation operation) {
   // Any older arena was marked by the process that replaced it with this one.
   if (const auto marked = known != nullptr ? known->mark_as_inherited() : Outcome<>{}; !marked)
     return error(operation, Cause::system, marked.error());
-  auto made = create_arena(settings->allocator_bytes);
+  auto made = create_arena(settings->allocator_bytes, known);
   if (!made) return error(operation, Cause::system, made.error());
   return current_arena.compare_exchange_strong(known, made->get()) ? made->release() : known;
 }
 
-Arena::Arena(Descriptor file, Mapping mapping)
-    : file_(std::move(file)), mapping_(std::move(mapping)), ranges_(bytes().size()) {
+Arena::Arena(Descriptor file, Mapping mapping, std::uint64_t unmapped_bytes)
+    : file_(std::move(file)),
+      mapping_(std::move(mapping)),
+      unmapped_bytes_(unmapped_bytes),
+      ranges_(bytes().size()) {
   hide_from_valgrind(bytes());
 }
 
@@ -115,6 +152,10 @@ bool Arena::open_up_to(std::uint64_t end) {
   if (end <= open_bytes_) return true;
   const ByteSpan more =
       bytes().first(std::min(round_up(end, step_bytes), bytes().size())).subspan(open_bytes_);
+  const std::uint64_t unmapped_end = std::min(open_bytes_ + more.size(), unmapped_bytes_);
+  if (open_bytes_ < unmapped_end &&
+      !map_part(file_, bytes().data(), open_bytes_, unmapped_end - open_bytes_, PROT_NONE))
+    return false;
   if (::mprotect(more.data(), more.size(), PROT_READ | PROT_WRITE) != 0) return false;
   hide_from_valgrind(more);
   open_bytes_ += more.size();
@@ -175,8 +216,9 @@ Result<Allocation> Allocation::create(std::size_t length) {
     if (allocation.bytes_.size() == length) return allocation;
     return rank::error(
         Operation::allocate, Cause::try_again,
-        fmt::format("no {} bytes are free of the {} that ORRERY_ALLOCATOR_BYTES gave", length,
-                    (*arena)->bytes().size()));
+        fmt::format("no {} bytes are free of the {} that ORRERY_ALLOCATOR_BYTES gave{}", length,
+                    (*arena)->bytes().size(),
+                    address_space_limit() != UINT64_MAX ? ", within `ulimit -v`" : ""));
   });
 }
 

@@ -17,8 +17,9 @@ class Arena {
   /// Made on first use, and never destroyed. A forked child gets one of its own.
   static Result<Arena*> of_this_process(Operation operation);
 
-  /// The file's last page is not handed out, as it holds the mark of ipc/heir_mark.hpp.
-  Arena(Descriptor file, Mapping mapping);
+  /// The file's last page is not handed out, as it holds the mark of ipc/heir_mark.hpp. The first
+  /// `unmapped_bytes` of the range are mapped only as they are handed out.
+  Arena(Descriptor file, Mapping mapping, std::uint64_t unmapped_bytes);
 
   [[nodiscard]] const Descriptor& file() const { return file_; }
   [[nodiscard]] ByteSpan bytes() const {
@@ -43,6 +44,7 @@ class Arena {
   ForkGuard fork_guard_;
   Descriptor file_;
   Mapping mapping_;
+  std::uint64_t unmapped_bytes_;
   std::mutex mutex_;
   RangeAllocator ranges_;
   std::uint64_t open_bytes_ = 0;  ///< How much, from the start, may be read and written.
