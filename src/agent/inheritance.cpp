@@ -2,6 +2,7 @@
 #include <poll.h>
 
 #include "agent/agent.hpp"
+#include "base/control_groups.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -12,6 +13,15 @@ Descriptor inherit(wire::AgentDescriptor which) {
   if (flags < 0) return {};
   ::fcntl(number, F_SETFL, flags | O_NONBLOCK);
   return Descriptor(number);
+}
+
+/// The usual budget is for eight ranks. More ranks get as much each, up to half of the memory.
+std::uint64_t default_pin_budget(const wire::JobTable& table, wire::MachineId machine) {
+  constexpr std::uint64_t usual_ranks = 8;
+  const std::uint64_t usual = Settings{}.pinned_bytes;
+  const std::uint64_t ranks = std::ranges::count(table.ranks, machine, &wire::PeerId::machine);
+  if (ranks <= usual_ranks) return usual;
+  return std::max(usual, std::min(usual / usual_ranks * ranks, usable_memory() / 2));
 }
 
 }  // namespace
@@ -44,6 +54,8 @@ Outcome<Inheritance> Inheritance::collect() {
   if (!lending_board) return tl::unexpected(lending_board.error());
 
   Inheritance inheritance{*settings, *plan};
+  if (std::getenv("ORRERY_PINNED_BYTES") == nullptr)
+    inheritance.settings.pinned_bytes = default_pin_budget(*table, plan->machine);
   inheritance.lending_board = std::move(*lending_board);
   inheritance.table = std::make_shared<const wire::JobTable>(std::move(*table));
   inheritance.rank_listener = inherit(AgentDescriptor::rank_listener);
@@ -54,11 +66,11 @@ Outcome<Inheritance> Inheritance::collect() {
     if (!ledger) return tl::unexpected(ledger.error());
     inheritance.ledger = std::move(*ledger);
   }
-  if (plan->owned != 0) {
-    inheritance.owner = inherit(AgentDescriptor::owner);
-    // The wait for wire::start_signal, or for the owner's end.
-    static_cast<void>(os::await(inheritance.owner, POLLIN, Instant::max()));
-  }
+  Descriptor starter = inherit(AgentDescriptor::owner);
+  os::send_some(starter, bytes_of(wire::Pulse{Clock::now()}));
+  // The wait for wire::start_signal, or for the socket's end.
+  static_cast<void>(os::await(starter, POLLIN, Instant::max()));
+  if (plan->owned != 0) inheritance.owner = std::move(starter);
   return inheritance;
 }
 

@@ -108,7 +108,7 @@ std::span<const SettingDescription> setting_descriptions() {
       count("buffered_bytes", &Settings::buffered_bytes, 0, tebibyte,
             "buffer-only sends that each rank may have unfinished"),
       count("pinned_bytes", &Settings::pinned_bytes, 0, 1024 * tebibyte,
-            "registered memory on each machine"),
+            "registered memory on each machine; unless set, more for over eight ranks"),
       count("allocator_bytes", &Settings::allocator_bytes, mebibyte, tebibyte,
             "address space that each process reserves for Orrery's allocator"),
       choice("protocol", &Settings::protocol, {"automatic", "eager", "pull", "pipeline"},

@@ -19,11 +19,16 @@ Outcome<Descriptor> write_plan(const AgentStart& start, bool owned) {
   return create_memory_file("orrery-plan", content);
 }
 
-/// Without an `owner`, the agent is detached.
-Outcome<pid_t> spawn_agent(const AgentStart& start, const Descriptor& owner) {
+Outcome<OwnedAgent> spawn_agent(const AgentStart& start, Kinship kinship) {
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return system_failure("create the agent's owner socket");
+  }
+  Descriptor ours(ends[0]);
+  const Descriptor theirs(ends[1]);
   const auto program = find_agent_program();
   if (!program) return tl::unexpected(program.error());
-  const auto plan = write_plan(start, static_cast<bool>(owner));
+  const auto plan = write_plan(start, kinship == Kinship::child);
   if (!plan) return tl::unexpected(plan.error());
 
   ProcessPlan process{.program = *program,
@@ -31,7 +36,7 @@ Outcome<pid_t> spawn_agent(const AgentStart& start, const Descriptor& owner) {
                       .environment = Environment::of_this_process(),
                       .descriptors = {null_device, null_device, start.errors},
                       .cores = start.cores,
-                      .kinship = owner ? Kinship::child : Kinship::detached};
+                      .kinship = kinship};
   process.environment.remove(Secret::variable);
   process.environment.set(variable::machine, std::to_string(start.machine.value));
   process.environment.set(wire::rank_processes_variable,
@@ -44,9 +49,9 @@ Outcome<pid_t> spawn_agent(const AgentStart& start, const Descriptor& owner) {
   hand_over(wire::AgentDescriptor::rank_listener, start.post.ranks);
   hand_over(wire::AgentDescriptor::stream_listener, start.post.network.streams);
   hand_over(wire::AgentDescriptor::datagrams, start.post.network.datagrams);
-  if (owner) hand_over(wire::AgentDescriptor::owner, owner);
+  hand_over(wire::AgentDescriptor::owner, theirs);
   if (start.ledger != nullptr) hand_over(wire::AgentDescriptor::ledger, *start.ledger);
-  return spawn(process);
+  return spawn(process).map([&](pid_t started) { return OwnedAgent{started, std::move(ours)}; });
 }
 
 /// A process may have several further endpoints, and the first that is found dead counts.
@@ -111,19 +116,13 @@ Outcome<Descriptor> create_ledger() {
 }
 
 Outcome<OwnedAgent> start_owned_agent(const AgentStart& start) {
-  std::array<int, 2> ends{};
-  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
-    return system_failure("create the agent's owner socket");
-  }
-  Descriptor ours(ends[0]);
-  const Descriptor theirs(ends[1]);
-  return spawn_agent(start, theirs).map([&](pid_t process) {
-    return OwnedAgent{process, std::move(ours)};
-  });
+  return spawn_agent(start, Kinship::child);
 }
 
-Outcome<> start_detached_agent(const AgentStart& start) {
-  return spawn_agent(start, Descriptor{}).map([](pid_t) {});
+Outcome<Descriptor> start_detached_agent(const AgentStart& start) {
+  return spawn_agent(start, Kinship::detached).map([](OwnedAgent agent) {
+    return std::move(agent.owner);
+  });
 }
 
 std::string random_phrase() {

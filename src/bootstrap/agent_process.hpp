@@ -67,8 +67,9 @@ struct OwnedAgent {
 Outcome<Descriptor> create_ledger();
 
 Outcome<OwnedAgent> start_owned_agent(const AgentStart& start);
-/// The agent exits by itself after its last endpoint.
-Outcome<> start_detached_agent(const AgentStart& start);
+/// The result becomes readable once the agent is loaded or dead, and the agent begins when that is
+/// closed. It exits by itself after its last endpoint.
+Outcome<Descriptor> start_detached_agent(const AgentStart& start);
 
 /// 128 random bits in hexadecimal, fit for a secret phrase or a name that nobody can guess.
 std::string random_phrase();

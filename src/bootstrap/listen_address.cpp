@@ -17,6 +17,7 @@ namespace {
 struct Interface {
   std::string name;
   wire::NetworkAddress address;
+  unsigned flags = 0;
 };
 
 wire::NetworkAddress from_ipv4(in_addr_t host) {
@@ -25,16 +26,21 @@ wire::NetworkAddress from_ipv4(in_addr_t host) {
   return address;
 }
 
-/// Such a bridge has the same address on every host, and leads only to that host's guests.
-bool is_for_containers(const Interface& interface) {
-  const auto names = {"docker", "virbr", "cni", "podman", "lxcbr", "lxdbr", "flannel"};
+/// Such an address is the same on every host, or leads only to this host's guests or its management
+/// controller.
+bool stays_within_host(const Interface& interface) {
+  const auto names = {"docker", "virbr", "cni",  "podman", "lxcbr",   "lxdbr", "flannel",
+                      "cilium", "kube-", "tunl", "weave",  "vboxnet", "vmnet", "vxlan.calico"};
+  const auto& host = interface.address.host;
+  const bool is_link_local = os::is_ipv4(interface.address) && host[12] == 169 && host[13] == 254;
   // Docker names each further network by twelve digits of its id.
-  return (interface.name.starts_with("br-") && interface.name.size() == 15) ||
+  return is_link_local || (interface.flags & IFF_LOOPBACK) != 0 ||
+         (interface.name.starts_with("br-") && interface.name.size() == 15) ||
          std::ranges::any_of(names, [&](auto name) { return interface.name.starts_with(name); });
 }
 
-/// An entry for each address with a carrier, except link-local ones. The likeliest to lead to other
-/// hosts come first: IPv4 before IPv6, and both before containers' bridges.
+/// An entry for each address with a carrier, except IPv6's link-local ones. The likeliest to lead
+/// to other hosts come first: IPv4 before IPv6, and both before those that stay within the host.
 std::vector<Interface> running_interfaces() {
   std::vector<Interface> interfaces;
   ifaddrs* list = nullptr;
@@ -43,17 +49,17 @@ std::vector<Interface> running_interfaces() {
     if (entry->ifa_addr == nullptr || (entry->ifa_flags & IFF_RUNNING) == 0) continue;
     if (entry->ifa_addr->sa_family == AF_INET) {
       const auto* ipv4 = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
-      interfaces.push_back({entry->ifa_name, from_ipv4(ipv4->sin_addr.s_addr)});
+      interfaces.push_back({entry->ifa_name, from_ipv4(ipv4->sin_addr.s_addr), entry->ifa_flags});
     } else if (entry->ifa_addr->sa_family == AF_INET6) {
       const in6_addr& host = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr)->sin6_addr;
       if (IN6_IS_ADDR_LINKLOCAL(&host)) continue;
-      interfaces.push_back({entry->ifa_name, {}});
+      interfaces.push_back({entry->ifa_name, {}, entry->ifa_flags});
       std::memcpy(interfaces.back().address.host.data(), &host, sizeof(host));
     }
   }
   ::freeifaddrs(list);
   std::ranges::stable_sort(interfaces, {}, [](const Interface& one) {
-    return std::pair{is_for_containers(one), !os::is_ipv4(one.address)};
+    return std::pair{stays_within_host(one), !os::is_ipv4(one.address)};
   });
   return interfaces;
 }
@@ -68,8 +74,10 @@ wire::NetworkAddress outward_address() {
   const std::vector<Interface> interfaces = outward_interfaces();
   if (interfaces.empty()) return loopback_address();
   if (interfaces.size() > 1) {
-    const auto named = os::resolve(host_name());
-    if (named && std::ranges::count(interfaces, *named, &Interface::address) > 0) return *named;
+    for (const auto& named :
+         os::resolve_all(host_name()).value_or(std::vector<wire::NetworkAddress>{})) {
+      if (std::ranges::count(interfaces, named, &Interface::address) > 0) return named;
+    }
   }
   return interfaces.front().address;
 }

@@ -62,7 +62,7 @@ Outcome<Placement> start_sole_agent(const AgentPost& post, const Secret& secret,
                                                                 : wire::CoreLayout::unknown,
                                .errors = errors,
                                .rank_processes = std::move(awaited)})
-      .map([&] {
+      .map([&](const Descriptor&) {
         return Placement{post.name, secret, slot};
       });
 }

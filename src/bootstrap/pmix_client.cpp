@@ -1,5 +1,6 @@
 #include "bootstrap/pmix_client.hpp"
 
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -24,6 +25,8 @@ constexpr const char* process_key = "orrery.process";
 /// A task that has passed the fence may end before this one hears of that, but not so long before.
 constexpr Duration task_look_interval = 250ms;
 constexpr int looks_for_a_task = 8;
+/// For the agent's program, as long as a launcher's meeting waits by default.
+constexpr Duration loading_patience = 120s;
 
 pmix_info_t collect_data() {
   return pmix_info(PMIX_COLLECT_DATA, {PMIX_BOOL, {.flag = true}});
@@ -346,24 +349,33 @@ Outcome<> exchange(Session& session, const std::vector<pmix_rank_t>& local,
 }
 
 /// Every rank gathers the table, for its checks. If they fail, no agent starts, and all say why.
+/// Otherwise all take part in a second fence, also a rank that can't join.
 Outcome<Placement> settle(Session& session, const std::vector<pmix_rank_t>& local,
-                          const Part& part) {
+                          const Outcome<Part>& part) {
   const auto of_rank_0 = read_notice(session, 0);
   if (!of_rank_0) return tl::unexpected(of_rank_0.error());
   const auto table = gather_table(session, of_rank_0->head);
   if (!table) return tl::unexpected(table.error());
-  auto placement = read_placement(session, local, *table, part, of_rank_0->head);
-  if (!placement || !part.post) return placement;
+  const auto placement = part.and_then([&](const Part& own) {
+    return read_placement(session, local, *table, own, of_rank_0->head);
+  });
   const wire::MachineId machine = table->ranks[session.rank()].machine;
-  return start_detached_agent({.post = *part.post,
-                               .table = *table,
-                               .secret = placement->secret,
-                               .machine = machine,
-                               .cores = all_cores(),
-                               .layout = layout_for(*table, machine),
-                               .errors = null_device,
-                               .rank_processes = read_processes(session, local)})
-      .map([&] { return *placement; });
+  Outcome<Descriptor> gate;
+  if (placement && part->post)
+    gate = start_detached_agent({.post = *part->post,
+                                 .table = *table,
+                                 .secret = placement->secret,
+                                 .machine = machine,
+                                 .cores = all_cores(),
+                                 .layout = layout_for(*table, machine),
+                                 .errors = null_device,
+                                 .rank_processes = read_processes(session, local)});
+  // No agent's leases run while another is still being loaded, as from a busy file system.
+  if (table->machines.size() > 1) {
+    if (gate && *gate) std::ignore = os::await(*gate, POLLIN, Clock::now() + loading_patience);
+    if (const auto met = session.fence(); !met) return tl::unexpected(met.error());
+  }
+  return gate.and_then([&](const Descriptor&) { return placement; });
 }
 
 Outcome<Placement> meet(const Outcome<>& able) {
@@ -381,8 +393,8 @@ Outcome<Placement> meet(const Outcome<>& able) {
   if (!alone && session.job_size() == 1U) return tl::unexpected(alone.error());
   const auto part = able.and_then([&] { return prepare(session, *local); });
   const auto exchanged = exchange(session, *local, part);
-  if (!part || !exchanged) return tl::unexpected(part ? exchanged.error() : part.error());
-  return settle(session, *local, *part);
+  const auto placement = exchanged.and_then([&] { return settle(session, *local, part); });
+  return part ? placement : tl::unexpected(part.error());
 }
 
 }  // namespace

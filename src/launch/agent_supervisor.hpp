@@ -15,6 +15,8 @@ class AgentSupervisor {
 
   /// The agent then waits for `release`.
   Outcome<> start();
+  /// False while its program is being loaded.
+  [[nodiscard]] bool has_spoken() const { return news_.heard_at != Instant{} || process() == 0; }
   void release() { tell(wire::start_signal); }
   /// Starts a new incarnation, and tells it of the ranks that are `over`, and of any order to stop.
   Outcome<> replace(const std::vector<wire::RankExit>& over);
@@ -38,7 +40,7 @@ class AgentSupervisor {
   /// Has the agent tell the other machines.
   void order_stop(int status);
   [[nodiscard]] const wire::StopOrder& stop_order() const { return news_.stop; }
-  /// It has a pulse once it has been released.
+  /// It has a regular pulse once it has been released.
   [[nodiscard]] Duration silence() const { return Clock::now() - news_.heard_at; }
   /// Later than all that the agent has told of, and earlier than all that its death has caused.
   [[nodiscard]] Instant earliest_death() const { return news_.ran_at + 1ns; }

@@ -20,7 +20,7 @@ bool has_both_families(const MeetingPoint& listeners) {
   return std::ranges::any_of(listeners, is_ipv4) && !std::ranges::all_of(listeners, is_ipv4);
 }
 
-int run_machine(const JobPlan& plan, const LocalMachine& machine, Descriptor hub,
+int run_machine(JobPlan plan, const LocalMachine& machine, Descriptor hub,
                 const wire::NetworkAddress& meeting_address) {
   SingletonWatcher watcher = SingletonWatcher::start(plan, machine.id);
   auto seat = [&] {

@@ -100,9 +100,10 @@ void Hub::hear(Member& member, Message message) {
     give_verdict_if_all_have_finished();
   }
   if (state_ != State::running) return;
-  if (message.kind == ready && ++ready_ == seats_.size()) broadcast({ready});
+  if (message.kind == ready || message.kind == finished) stop_waiting_for(member);
   // Such a job takes a machine back after any pause, and on one host its death closes its link.
-  if (message.kind == ready && member.local && plan_.options.on_failure != FailurePolicy::stop) {
+  if (message.kind == ready && plan_.on_one_host() &&
+      plan_.options.on_failure != FailurePolicy::stop) {
     member.link->outlast_any_silence([this] { break_fences(); });
   }
   if (message.kind == name) member.link->send(names_.answer(message));
@@ -120,8 +121,7 @@ void Hub::lose(Member& member) {
   const bool in_order = member.finished && (member.said_goodbye || decided_);
   if (state_ == State::stopping || state_ == State::stopped) {
     // It has nothing more to tell.
-  } else if (plan_.on_one_host() ? ready_ < seats_.size()
-                                 : state_ == State::meeting && member.local) {
+  } else if (plan_.on_one_host() ? !has_begun_ : state_ == State::meeting && member.local) {
     stop({.reason = "a machine failed to start"});
   } else if (state_ == State::meeting && member.join) {
     // It may be started again before the meeting is over.
@@ -134,8 +134,18 @@ void Hub::lose(Member& member) {
     }
     check_last_work(member);
     break_fences();
+    stop_waiting_for(member);
   }
   give_verdict_if_all_have_finished();
+}
+
+void Hub::stop_waiting_for(Member& member) {
+  if (!std::exchange(member.is_ready, true) && ++ready_ == seats_.size()) begin_job();
+}
+
+void Hub::begin_job() {
+  if (state_ == State::running && !std::exchange(has_begun_, true))
+    broadcast({Message::Kind::ready});
 }
 
 void Hub::hear_of_team(Member& member, const wire::TeamNews& news) {
@@ -293,6 +303,8 @@ void Hub::hand_out_table_if_all_are_here() {
   state_ = State::running;
   if (acceptor_) acceptor_->end_meeting();
   broadcast({.kind = Message::Kind::table, .body = table.encode()});
+  // An agent that is still missing then is lost like any other.
+  loop_.after(std::max(plan_.meeting_patience(), Link::silence_limit), [this] { begin_job(); });
 }
 
 /// The job keeps to IPv6 only if a machine has nothing else, or if all have come that way.

@@ -53,6 +53,7 @@ class Hub {
     std::uint32_t connection = 0;  ///< Rises with each dial.
     std::optional<Join> join;      ///< Set once it has a seat.
     std::optional<std::vector<std::byte>> fence_part;
+    bool is_ready = false;  ///< The beginning of the job no longer waits for it.
     bool does_last_work = false;
     bool finished = false;
     bool said_goodbye = false;
@@ -64,6 +65,8 @@ class Hub {
   void admit(Descriptor socket, const wire::Greeting& greeting);
   void hear(Member& member, Message message);
   void lose(Member& member);
+  void stop_waiting_for(Member& member);
+  void begin_job();
   void dismiss(ByteView body);
   void hear_of_team(Member& member, const wire::TeamNews& news);
   void check_last_work(Member& member);
@@ -98,6 +101,7 @@ class Hub {
   std::size_t ready_ = 0;
   std::size_t fence_parts_ = 0;
   std::int32_t fence_protocol_ = 0;  ///< Of those parts.
+  bool has_begun_ = false;
   bool fences_broken_ = false;
   bool mpi_lacks_a_rank_ = false;
   std::map<std::string, int> suspects_;  ///< The first process for each explanation.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <thread>
 
 #include "base/settings.hpp"
 #include "bootstrap/agent_process.hpp"
@@ -10,6 +11,7 @@
 #include "bootstrap/phrase.hpp"
 #include "launch/mpi/components.hpp"
 #include "launch/mpi/linkage.hpp"
+#include "launch/output.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -87,26 +89,32 @@ Outcome<> choose_secret(JobPlan& plan) {
       });
 }
 
+/// A host's name may appear only some time after the host has started, as a pod's does. Those who
+/// dial it go on looking it up, so only the machine that must listen there waits here.
 Outcome<> find_addresses(JobPlan& plan) {
   if (plan.on_one_host()) return {};
-  const std::string& text = plan.rejoins() ? plan.options.rejoin : plan.options.meet;
-  const auto contacts = os::resolve_all(text);
-  if (!contacts) return tl::unexpected(contacts.error());
-  if (contacts->front().port == 0) return failure("'{}' needs a port, as in HOST:PORT", text);
+  const auto parts = os::split_address(plan.contact_name());
+  if (!parts) return tl::unexpected(parts.error());
+  if (parts->second == 0) return failure("'{}' needs a port, as in HOST:PORT", plan.contact_name());
+  if (!plan.options.listen.empty()) {
+    const auto listen = bootstrap::parse_listen_address(plan.options.listen);
+    if (!listen) return tl::unexpected(listen.error());
+    plan.listen = *listen;
+  }
+  auto contacts = plan.look_up_contacts();
+  if (!contacts) report(contacts.error() + "; waiting for that name");
+  const Instant deadline = Clock::now() + plan.meeting_patience();
+  while (!contacts && plan.hosts_meeting()) {
+    if (Clock::now() >= deadline) return tl::unexpected(contacts.error());
+    std::this_thread::sleep_for(lookup_interval);
+    contacts = plan.look_up_contacts();
+  }
+  if (!contacts) return {};
   plan.contacts = *contacts;
-  if (plan.options.listen.empty()) return {};
-  const auto listen = bootstrap::parse_listen_address(plan.options.listen);
-  if (!listen) return tl::unexpected(listen.error());
-  plan.listen = *listen;
-  if (!plan.listens_at_any_ipv4()) return {};
-  // The agent announces the address by which it has met the job. A meeting at [::] takes IPv4 too.
-  std::erase_if(plan.contacts, [&](const wire::NetworkAddress& contact) {
-    return !os::is_ipv4(contact) && !(plan.hosts_meeting() && bootstrap::is_wildcard(contact));
-  });
   if (!plan.contacts.empty()) return {};
   return failure(
       "--listen {} takes only IPv4, and '{}' has no such address; listen at [::] instead",
-      plan.options.listen, text);
+      plan.options.listen, plan.contact_name());
 }
 
 Outcome<> place_machines(JobPlan& plan) {
@@ -139,6 +147,16 @@ std::filesystem::path name_folder() {
 
 bool JobPlan::listens_at_any_ipv4() const {
   return listen && os::is_ipv4(*listen) && bootstrap::is_wildcard(*listen);
+}
+
+Outcome<std::vector<wire::NetworkAddress>> JobPlan::look_up_contacts() const {
+  auto found = os::resolve_all(contact_name());
+  if (!found || !listens_at_any_ipv4()) return found;
+  // The agent announces the address by which it has met the job. A meeting at [::] takes IPv4 too.
+  std::erase_if(*found, [&](const wire::NetworkAddress& contact) {
+    return !os::is_ipv4(contact) && !(hosts_meeting() && bootstrap::is_wildcard(contact));
+  });
+  return found;
 }
 
 void JobPlan::remove_folder() const {

@@ -28,6 +28,9 @@ constexpr int of_signal(int number) {
 /// within this time of leaving, its failure dates from then.
 inline constexpr Duration exit_patience = 2s;
 
+/// While a machine waits for the meeting, it asks for the addresses of its name this often.
+inline constexpr Duration lookup_interval = 500ms;
+
 /// Why a job ends early.
 struct Failure {
   int status = exit_status::failed;
@@ -49,7 +52,8 @@ struct JobPlan {
   SharedSettings settings;
   bool is_traced = false;
   std::vector<LocalMachine> local_machines;
-  std::vector<wire::NetworkAddress> contacts;  ///< The addresses of `meet` or `rejoin`.
+  /// The addresses of `meet` or `rejoin`. There may be none yet, unless the meeting is held here.
+  std::vector<wire::NetworkAddress> contacts;
   std::optional<wire::NetworkAddress> listen;
   /// For the files of PMIx and Open MPI. Empty if the job has no PMIx server.
   std::filesystem::path folder;
@@ -64,6 +68,11 @@ struct JobPlan {
     return !rejoins() && options.machine_index.value_or(0) == 0;
   }
   [[nodiscard]] bool listens_at_any_ipv4() const;
+  [[nodiscard]] const std::string& contact_name() const {
+    return rejoins() ? options.rejoin : options.meet;
+  }
+  /// Those of its present addresses that go with `listen`.
+  [[nodiscard]] Outcome<std::vector<wire::NetworkAddress>> look_up_contacts() const;
   [[nodiscard]] std::filesystem::path folder_of(wire::MachineId machine) const {
     return folder / std::to_string(machine.value);
   }

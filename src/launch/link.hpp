@@ -16,7 +16,7 @@ struct Message {
   enum class Kind : std::uint32_t {
     join,             ///< To the hub, first: a Join.
     table,            ///< From the hub, once all have joined: the JobTable.
-    ready,            ///< On one host: this agent has started. From the hub: all have.
+    ready,            ///< This machine's agent is loaded. From the hub: the job begins.
     fence,            ///< To the hub, a machine's part of a fence. From it, all the parts.
     fence_broken,     ///< To the hub: this machine can't fence again. From it: so none can finish.
     failed,           ///< A rank has failed, and the job goes on. From the hub: the first so far.

@@ -59,6 +59,7 @@ void Machine::run() {
   if (seat_.hub) seat_.hub->listen(loop_, [this](auto heard) { on_message(std::move(heard)); });
   start_agent();
   const auto ran = loop_.run_until([this] {
+    tell_hub_if_ready();
     act_on_agents_news();
     wind_down();
     return done();
@@ -100,9 +101,14 @@ void Machine::start_agent() {
   // This spawns nothing, and takes long in a large job, so the machines don't take turns at it.
   if (started && !plan_.folder.empty()) started = start_mpi_servers();
   if (!started) return fail({.reason = started.error()});
-  // Starting hundreds of agents can take longer than a lease, so each waits for the last.
-  if (plan_.on_one_host()) return tell_hub({Message::Kind::ready});
-  loop_.post([this] { start_ranks(); });
+  if (!seat_.hub) loop_.post([this] { start_ranks(); });
+}
+
+/// To load an agent from a busy file system, or hundreds on one host, can take longer than a lease.
+/// So each waits for the last.
+void Machine::tell_hub_if_ready() {
+  if (agent_.has_spoken() && state_ == State::running && !std::exchange(is_ready_, true))
+    tell_hub({Message::Kind::ready});
 }
 
 Outcome<> Machine::start_mpi_servers() {
@@ -129,7 +135,7 @@ void Machine::finish_watch_if_needless() {
 }
 
 void Machine::start_ranks() {
-  if (state_ != State::running) return;
+  if (state_ != State::running || std::exchange(has_begun_, true)) return;
   agent_.release();
   watch_agent(0s);
   const ProcessLock turn = ProcessLock::at_spawning(place_.id.value);
@@ -240,7 +246,7 @@ void Machine::on_message(std::optional<Message> message) {
   if (!message || message->kind == goodbye) return lose_hub();
   const bool stopping = state_ == State::stopping;
   verdict_.hear_hub(*message);
-  if (message->kind == ready && plan_.on_one_host()) {
+  if (message->kind == ready) {
     start_ranks();
   } else if (message->kind == fence && mpi_ && !stopping) {
     mpi_->finish_fence(std::move(message->body));
@@ -268,6 +274,7 @@ void Machine::lose_hub() {
   if (mpi_) mpi_->finish_fence(std::nullopt);
   name_requests_.give_up();
   if (stops_at_failure() && !verdict_.hub_has_decided()) fail({.reason = "machine 0 is gone"});
+  start_ranks();
 }
 
 /// A program behind a wrapper script gets its grace like any other, and a filter may finish.

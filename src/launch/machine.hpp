@@ -82,6 +82,7 @@ class Machine {
   [[noreturn]] void give_up() const;
   void clean_up_if_orphaned() const;
   void start_agent();
+  void tell_hub_if_ready();
   Outcome<> start_mpi_servers();
   void finish_watch_if_needless();
   void start_ranks();
@@ -204,6 +205,8 @@ class Machine {
   std::string cause_of_stop_;
   std::string why_mpi_cannot_begin_;  ///< Empty until a rank, anywhere, has ended without it.
   int interruption_ = 0;  ///< The status, if a signal came before any other cause to stop.
+  bool is_ready_ = false;
+  bool has_begun_ = false;  ///< Its ranks have been started.
   bool interrupted_ = false;
   bool passes_stop_on_ = false;
   bool last_words_are_out_ = false;

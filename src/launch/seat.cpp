@@ -22,23 +22,58 @@ tl::unexpected<Failure> failed(std::string reason) {
   return tl::unexpected(Failure{.reason = std::move(reason)});
 }
 
-/// Keeps dialling while nobody answers, since machines start in any order. Gives up on
-/// somebody who keeps answering wrongly, unless that is an earlier job whose meeting is over.
-Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, Instant deadline) {
+/// One way to the meeting, or to a live agent.
+struct Route {
+  wire::NetworkAddress to;
+  wire::NetworkAddress from;  ///< A wildcard leaves it to the kernel.
+};
+
+/// Where routes go by the source, a contact may be in reach only from the address of `--listen`, or
+/// only from another.
+std::vector<Route> routes_of(const JobPlan& plan) {
+  std::vector<Route> routes;
+  for (const wire::NetworkAddress& contact : plan.contacts) routes.push_back({contact});
+  if (!plan.listen || bootstrap::is_wildcard(*plan.listen)) return routes;
+  for (const wire::NetworkAddress& contact : plan.contacts) {
+    const auto usual = os::source_towards(contact);
+    if (os::is_ipv4(contact) == os::is_ipv4(*plan.listen) && !os::is_loopback(contact) &&
+        (!usual || usual->host != plan.listen->host)) {
+      routes.push_back({contact, *plan.listen});
+    }
+  }
+  return routes;
+}
+
+std::string describe_silence(const JobPlan& plan) {
   std::vector<std::string> addresses(plan.contacts.size());
   std::ranges::transform(plan.contacts, addresses.begin(), os::to_string);
-  std::string reason = fmt::format("nobody answers at {}", fmt::join(addresses, " or "));
+  return fmt::format("nobody answers at {}", fmt::join(addresses, " or "));
+}
+
+/// Keeps dialling while nobody answers, since machines start in any order. The name may come late
+/// or lead to an earlier host at first, so the plan's contacts follow it. Gives up on somebody who
+/// keeps answering wrongly, unless that is an earlier job whose meeting is over.
+Outcome<Descriptor> reach(JobPlan& plan, const wire::Greeting& greeting, Instant deadline) {
+  std::optional<std::string> reason;
   std::size_t attempts = 0;
   // Machines that wait for a meeting must not take whichever address has its turn when that opens.
   bool is_open = plan.rejoins();
   int wrong_answers = 0;
+  Instant looked_up_at = Clock::now();
   for (; Clock::now() < deadline; std::this_thread::sleep_for(Uplink::redial_pause)) {
-    const std::size_t turn = attempts++ % plan.contacts.size();
-    auto socket = os::dial(plan.contacts[turn]);
+    if (Clock::now() - looked_up_at >= lookup_interval) {
+      auto found = plan.look_up_contacts();
+      if (found && !std::ranges::is_permutation(*found, plan.contacts)) plan.contacts = *found;
+      looked_up_at = Clock::now();
+    }
+    const std::vector<Route> routes = routes_of(plan);
+    if (routes.empty()) continue;
+    const std::size_t turn = attempts++ % routes.size();
+    const auto [contact, from] = routes[turn];
+    auto socket = os::dial_from(from, contact);
     // A socket can connect to itself, when the kernel picks the very port that it dials.
-    if (!socket || os::local_address(*socket) == plan.contacts[turn]) continue;
-    const Instant limit =
-        std::min(deadline, Clock::now() + answer_patience / std::ssize(plan.contacts));
+    if (!socket || os::local_address(*socket) == contact) continue;
+    const Instant limit = std::min(deadline, Clock::now() + answer_patience / std::ssize(routes));
     if (turn != 0 && !is_open) {
       is_open = os::await(*socket, POLLOUT, limit) && os::remote_address(*socket);
       if (is_open) attempts = 0;
@@ -48,10 +83,11 @@ Outcome<Descriptor> reach(const JobPlan& plan, const wire::Greeting& greeting, I
     const auto greeted = handshake.complete(*socket, limit);
     if (greeted) return socket;
     if (!handshake.answered_wrongly()) continue;
-    reason = fmt::format("cannot greet {}: {}", addresses[turn], greeted.error());
+    reason = fmt::format("cannot greet {}: {}", os::to_string(contact), greeted.error());
     if (!handshake.newcomers_are_refused() && ++wrong_answers == os::tries_against_damage) break;
   }
-  return tl::unexpected(reason);
+  if (plan.contacts.empty()) return failure("found no address for '{}'", plan.contact_name());
+  return tl::unexpected(reason.value_or(describe_silence(plan)));
 }
 
 /// The agent's sockets and agent id: at `--listen` if it names a host, and else at `reachable`.
@@ -127,18 +163,19 @@ Outcome<wire::JobTable> fetch_table(const Descriptor& agent) {
   return os::receive_reply(agent, Clock::now() + answer_patience).and_then(wire::JobTable::decode);
 }
 
-void ask_witnesses(wire::JobTable& table, wire::MachineId machine, const Secret& secret) {
+void ask_witnesses(wire::JobTable& table, wire::MachineId machine, const JobPlan& plan) {
   for (const wire::AgentId& witness : table.witnesses_for(machine)) {
     const auto theirs =
-        os::dial_and_greet(witness.address, secret, {.purpose = wire::Purpose::table},
-                           Clock::now() + witness_patience)
+        os::dial_and_greet(witness.address, plan.secret, {.purpose = wire::Purpose::table},
+                           Clock::now() + witness_patience,
+                           plan.listen.value_or(wire::NetworkAddress{}))
             .and_then(fetch_table);
     if (theirs) table.catch_up_with(*theirs);
   }
 }
 
 /// The job's table, and this machine's address as its informant was reached from.
-Outcome<std::pair<wire::JobTable, wire::NetworkAddress>> ask_informant(const JobPlan& plan) {
+Outcome<std::pair<wire::JobTable, wire::NetworkAddress>> ask_informant(JobPlan& plan) {
   const Instant deadline = Clock::now() + std::min(plan.meeting_patience(), answer_patience);
   while (true) {
     const auto agent = reach(plan, {.purpose = wire::Purpose::table}, deadline);
@@ -155,7 +192,7 @@ Outcome<std::pair<wire::JobTable, wire::NetworkAddress>> ask_informant(const Job
   }
 }
 
-tl::expected<Seat, Failure> rejoin(const JobPlan& plan, wire::MachineId machine) {
+tl::expected<Seat, Failure> rejoin(JobPlan& plan, wire::MachineId machine) {
   auto answer = ask_informant(plan);
   if (!answer) return failed(answer.error());
   auto& [table, reachable] = *answer;
@@ -164,7 +201,7 @@ tl::expected<Seat, Failure> rejoin(const JobPlan& plan, wire::MachineId machine)
   }
   const auto equal = require_equal(plan.settings, "on this machine", table.settings, "in the job");
   if (!equal) return tl::unexpected(Failure{exit_status::bad_usage, equal.error()});
-  ask_witnesses(table, machine, plan.secret);
+  ask_witnesses(table, machine, plan);
   auto opened = open_post(plan, machine, reachable);
   if (!opened) return failed(opened.error());
   table.seat(opened->second);
@@ -173,8 +210,7 @@ tl::expected<Seat, Failure> rejoin(const JobPlan& plan, wire::MachineId machine)
 
 }  // namespace
 
-tl::expected<Seat, Failure> take_seat(const JobPlan& plan, wire::MachineId machine,
-                                      Descriptor local_hub,
+tl::expected<Seat, Failure> take_seat(JobPlan& plan, wire::MachineId machine, Descriptor local_hub,
                                       const wire::NetworkAddress& meeting_address) {
   if (local_hub)
     return meet(plan, machine, Uplink::open(plan, std::move(local_hub), {}), meeting_address);

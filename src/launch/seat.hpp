@@ -13,9 +13,8 @@ struct Seat {
 };
 
 /// Waits until the job's table is known. `local_hub` is empty unless this launcher has the hub,
-/// and `meeting_address` is where that hub listens.
-tl::expected<Seat, Failure> take_seat(const JobPlan& plan, wire::MachineId machine,
-                                      Descriptor local_hub,
+/// and `meeting_address` is where that hub listens. The plan's contacts are brought up to date.
+tl::expected<Seat, Failure> take_seat(JobPlan& plan, wire::MachineId machine, Descriptor local_hub,
                                       const wire::NetworkAddress& meeting_address);
 
 }  // namespace orrery::launch

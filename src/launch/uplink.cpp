@@ -24,6 +24,8 @@ Outcome<std::unique_ptr<Uplink>> Uplink::open(const JobPlan& plan, Descriptor so
                                               const std::optional<wire::Greeting>& greeting) {
   auto uplink = std::make_unique<Uplink>(plan, greeting);
   uplink->hub_address_ = os::remote_address(socket);
+  const auto own = os::local_address(socket);
+  if (own && plan.listen && own->host == plan.listen->host) uplink->source_ = *own;
   uplink->link_.connect(std::move(socket));
   if (const auto& health = uplink->loop_.health(); !health) return tl::unexpected(health.error());
   auto thread = start_thread([self = uplink.get()] { self->run(); });
@@ -117,7 +119,7 @@ bool Uplink::works_both_ways(Instant now) {
 
 void Uplink::dial() {
   const wire::NetworkAddress contact = hub_address_.value_or(plan_.contacts.front());
-  auto socket = os::dial(contact);
+  auto socket = os::dial_from(source_, contact);
   // A socket can connect to itself, when the kernel picks the very port that it dials.
   if (!socket || os::local_address(*socket) == contact) return;
   ++greeting_->hello.connection;

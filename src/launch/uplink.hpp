@@ -68,6 +68,7 @@ class Uplink {
   std::deque<std::optional<Message>> heard_;  ///< Until there is a listener.
   Link::Listener listener_;
   Outcome<wire::NetworkAddress> hub_address_;  ///< The one of its name's that has answered.
+  wire::NetworkAddress source_;  ///< A wildcard, unless it has come from that of `--listen`.
   std::thread thread_;
 };
 

@@ -154,8 +154,9 @@ Outcome<> Handshake::check(const Opening& theirs) {
 }
 
 Outcome<Descriptor> dial_and_greet(const wire::NetworkAddress& address, const Secret& secret,
-                                   const wire::Greeting& greeting, Instant deadline) {
-  auto socket = dial(address);
+                                   const wire::Greeting& greeting, Instant deadline,
+                                   const wire::NetworkAddress& from) {
+  auto socket = dial_from(from, address);
   if (!socket) return socket;
   const auto greeted = Handshake::as_dialler(secret, greeting).complete(*socket, deadline);
   if (!greeted) return failure("cannot greet {}: {}", to_string(address), greeted.error());

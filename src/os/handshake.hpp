@@ -115,6 +115,7 @@ class Handshake {
 
 /// Dials and completes the handshake, for set-up code and tools.
 Outcome<Descriptor> dial_and_greet(const wire::NetworkAddress& address, const Secret& secret,
-                                   const wire::Greeting& greeting, Instant deadline);
+                                   const wire::Greeting& greeting, Instant deadline,
+                                   const wire::NetworkAddress& from = {});
 
 }  // namespace orrery::os

@@ -131,7 +131,7 @@ Outcome<wire::NetworkAddress> resolve(std::string_view text) {
   return resolve_all(text).map([](const auto& addresses) { return addresses.front(); });
 }
 
-Outcome<std::vector<wire::NetworkAddress>> resolve_all(std::string_view text) {
+Outcome<std::pair<std::string, std::uint16_t>> split_address(std::string_view text) {
   std::string_view host = text;
   std::uint16_t port = 0;
   const std::size_t colon = text.rfind(':');
@@ -142,10 +142,16 @@ Outcome<std::vector<wire::NetworkAddress>> resolve_all(std::string_view text) {
     host = text.substr(0, colon);
   }
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return std::pair{std::string(host), port};
+}
 
+Outcome<std::vector<wire::NetworkAddress>> resolve_all(std::string_view text) {
+  const auto parts = split_address(text);
+  if (!parts) return tl::unexpected(parts.error());
+  const auto& [host, port] = *parts;
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
-  if (const int error = ::getaddrinfo(std::string(host).c_str(), nullptr, &hints, &found)) {
+  if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &found)) {
     return failure("cannot find the host '{}': {}", host, ::gai_strerror(error));
   }
   std::vector<wire::NetworkAddress> addresses;
@@ -248,9 +254,24 @@ Descriptor open_beside(const Descriptor& datagrams) {
 }
 
 Outcome<Descriptor> dial(const wire::NetworkAddress& address) {
+  return dial_from({}, address);
+}
+
+Outcome<Descriptor> dial_from(wire::NetworkAddress from, const wire::NetworkAddress& address) {
   const SocketAddress kernel(address);
   Descriptor socket(::socket(kernel.family(), SOCK_STREAM | socket_flags, 0));
   if (socket) tune(socket);
+  if (socket && from.host != wire::NetworkAddress{}.host && is_ipv4(from) == is_ipv4(address) &&
+      is_loopback(from) == is_loopback(address)) {
+    from.port = 0;
+    const SocketAddress source(from);
+    // The port is then chosen with the target in mind, so each can serve many connections.
+    set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    if (::bind(socket.get(), source.get(), source.length()) != 0) {
+      const int error = errno;
+      return system_failure("connect from " + to_string(from), error);
+    }
+  }
   if (!socket ||
       (::connect(socket.get(), kernel.get(), kernel.length()) != 0 && errno != EINPROGRESS)) {
     const int error = errno;

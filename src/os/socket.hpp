@@ -29,6 +29,8 @@ class SocketAddress {
 Outcome<wire::NetworkAddress> resolve(std::string_view text);
 /// The same, with all of its addresses. There is at least one.
 Outcome<std::vector<wire::NetworkAddress>> resolve_all(std::string_view text);
+/// The host and port in such a text. Nothing is looked up.
+Outcome<std::pair<std::string, std::uint16_t>> split_address(std::string_view text);
 std::string to_string(const wire::NetworkAddress& address);
 bool is_loopback(const wire::NetworkAddress& address);
 bool is_ipv4(const wire::NetworkAddress& address);
@@ -57,6 +59,9 @@ Descriptor open_beside(const Descriptor& datagrams);
 
 /// The connection may still be under way. Its failure then shows in the first read or write.
 Outcome<Descriptor> dial(const wire::NetworkAddress& address);
+/// The same from that host, unless it is a wildcard, or of another family or scope. Where routes go
+/// by the source, only this takes the way of the datagrams from there.
+Outcome<Descriptor> dial_from(wire::NetworkAddress from, const wire::NetworkAddress& address);
 /// Whether the host says in time that nothing listens there. Silence proves nothing.
 bool is_refused(const wire::NetworkAddress& address, Instant deadline);
 /// Empty if nobody is waiting.

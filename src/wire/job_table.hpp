@@ -48,7 +48,8 @@ enum class AgentDescriptor : int {
   rank_listener,    ///< From `listen_locally`.
   stream_listener,  ///< The TCP socket at its agent id's address.
   datagrams,        ///< The UDP socket at its agent id's address.
-  /// A SOCK_SEQPACKET socket, if the plan is `owned`. Its packets are below, and differ in length.
+  /// A SOCK_SEQPACKET socket, whose packets are below and differ in length. Unless the plan is
+  /// `owned`, it serves only until the `start_signal`.
   owner,
   ledger,  ///< The memory file of wire/ledger.hpp, if the plan is `replaceable`.
 };
@@ -138,8 +139,9 @@ struct RankPause {
 };
 static_assert(sizeof(RankPause) < sizeof(RankExit));
 
-/// An owned agent starts its leases only at its owner's first packet, so that agents whose
-/// processes took long to start still begin together. This one says nothing else.
+/// An agent gives a first Pulse once it is loaded. It starts its leases only at the first packet
+/// that it gets, or at the socket's end, so that agents whose processes took long to start still
+/// begin together. This packet says nothing else.
 inline constexpr RankExit start_signal{no_slot};
 
 }  // namespace orrery::wire

@@ -30,7 +30,7 @@ Acceptor::Acceptor(const Secret& secret, Incarnation self, Descriptor listener,
 
 bool Acceptor::dial(const wire::NetworkAddress& address, const wire::Greeting& greeting,
                     Errand errand) {
-  auto socket = os::dial(address);
+  auto socket = os::dial_from(address_, address);
   if (!socket) return false;
   Greeter greeter{std::move(*socket), os::Handshake::as_dialler(secret_, greeting), errand};
   if (errand.insists) greeter.insists_on = address;
@@ -106,7 +106,7 @@ void Acceptor::insist(Instant now) {
   for (auto& [number, first] : dials_) {
     if (dials_.size() >= most_dials_to_insist) first.insists_on.reset();
     if (!first.insists_on) continue;
-    auto socket = os::dial(*first.insists_on);
+    auto socket = os::dial_from(address_, *first.insists_on);
     if (!socket) continue;
     Greeter further{std::move(*socket), first.handshake, first.errand, now, std::nullopt, true};
     watch(++last_number_, further);

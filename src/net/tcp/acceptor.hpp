@@ -36,6 +36,8 @@ class Acceptor {
 
   Acceptor(const Secret& secret, Incarnation self, Descriptor listener, const os::Poller& poller);
 
+  /// Where it listens, and so where its dials come from.
+  [[nodiscard]] const wire::NetworkAddress& address() const { return address_; }
   /// False if it failed on the spot.
   bool dial(const wire::NetworkAddress& address, const wire::Greeting& greeting, Errand errand);
   void cancel_dials(wire::MachineId machine);
@@ -66,6 +68,7 @@ class Acceptor {
   Secret secret_;
   Incarnation self_;
   Descriptor listener_;
+  wire::NetworkAddress address_ = os::local_address(listener_).value_or(wire::NetworkAddress{});
   const os::Poller& poller_;
   std::map<std::uint64_t, Greeter> dials_;
   std::map<std::uint64_t, Greeter> callers_;  ///< Oldest first.

@@ -29,7 +29,7 @@ bool is_among_the_last(const Descriptor& socket) {
 void Knocker::knock(wire::MachineId machine, const core::Knock& knock) {
   const Instant now = Clock::now();
   if (tries_.size() >= most_tries || waits_for_agent(machine, now)) return;
-  auto socket = os::dial(knock.address);
+  auto socket = os::dial_from(from_, knock.address);
   if (!socket || is_among_the_last(*socket)) return;
   os::abort_on_close(*socket);
   poller_.watch(*socket, EPOLLOUT, {os::Source::knock, ++last_number_});

@@ -26,7 +26,7 @@ TcpNetwork::TcpNetwork(BackendConfig config, const os::Poller& poller)
       poller_(poller),
       udp_(std::move(config.sockets.datagrams), config.secret, config.self),
       acceptor_(config.secret, config.self.incarnation, std::move(config.sockets.streams), poller),
-      knocker_(config.secret, poller),
+      knocker_(config.secret, acceptor_.address(), poller),
       replies_(poller),
       spare_(::eventfd(0, EFD_CLOEXEC)) {
   poller_.watch(udp_.socket(), EPOLLIN, {os::Source::datagrams});
