@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "agent/waking.hpp"
 #include "base/suspension.hpp"
 
 namespace orrery::agent {
@@ -60,6 +61,7 @@ Agent::Agent(Inheritance inheritance)
                        {.has_results = [this] { return bulk_lanes_.board().has_events(); },
                         .round = std::bind_front(&Agent::run_on_lent_core, this),
                         .ring = [this] { os::ring(bulk_lanes_.board().doorbell); }}) {
+  if (!owner_) engine_.expect_clean_up();
   engine_.guard_by(threads_.lock().holder());
   engine_.statistics().agent_process = static_cast<std::uint64_t>(::getpid());
   poller_.watch(bulk_lanes_.board().doorbell, EPOLLIN | EPOLLET, {os::Source::doorbell});
@@ -401,9 +403,28 @@ void Agent::advance_clock() {
     suspended_ += std::min(gap, told);
     // The watchdogs' clocks have run on, and the next suspension may come before the next tick.
     sessions_.heartbeat(now_);
+    if (const auto awakening = engine_.wake(engine_time())) wake(*awakening);
   }
   if (engine_.advance(engine_time())) tick();
   network_.backend().advance(now_);
+}
+
+void Agent::wake(core::Awakening& awakening) {
+  see_through(awakening, network_.backend(), engine_.directory().self().agent_id.address,
+              suspended_);
+  const Instant settled_at = Clock::now();
+  const Duration suspension = awakening.end(settled_at - suspended_);
+  suspended_ += suspension;
+  sessions_.leave_out(suspension);
+  // After a pause the deadlines run from the waking, so the ticks since then are made up for.
+  for (now_ = suspension > 0ns ? settled_at : now_;; now_ += core::tick_interval) {
+    if (engine_.advance(engine_time())) sessions_.tick(now_);
+    if (now_ + core::tick_interval > settled_at) break;
+  }
+  now_ = settled_at;
+  engine_.advance(engine_time());
+  for (const auto& datagram : awakening.held()) engine_.datagram(datagram);
+  tick();
 }
 
 void Agent::tick() {

@@ -70,6 +70,7 @@ class Agent final : core::Host {
   bool handle(std::span<const epoll_event> events);
   bool resume_reading();
   void advance_clock();
+  void wake(core::Awakening& awakening);
   void tick();
   bool may_exit();
   [[nodiscard]] bool must_rejoin() const { return owner_ && !finished_ && engine_.must_rejoin(); }

@@ -6,8 +6,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
-#include <fstream>
-
+#include "base/control_groups.hpp"
 #include "ipc/local_socket.hpp"
 
 namespace orrery::agent {
@@ -32,13 +31,11 @@ bool has_descriptor_left() {
   return static_cast<bool>(os::make_doorbell());
 }
 
-/// By `ulimit -u`, or by the container.
+/// By `ulimit -u`, or by a control group.
 std::size_t thread_limit() {
   rlimit of_user{RLIM_INFINITY, RLIM_INFINITY};
   ::getrlimit(RLIMIT_NPROC, &of_user);
-  std::size_t of_container = 0;
-  if (!(std::ifstream("/sys/fs/cgroup/pids.max") >> of_container)) of_container = SIZE_MAX;
-  return std::min<std::size_t>(of_user.rlim_cur, of_container);
+  return std::min<std::uint64_t>(of_user.rlim_cur, GroupLimits::of_this_process().tasks);
 }
 
 /// The limit counts the threads of other machines and jobs of the host too, so most are left alone.
@@ -200,6 +197,10 @@ void Sessions::tick(Instant now) {
 
 void Sessions::heartbeat(Instant now) {
   for (const core::SessionId id : active_) ipc::heartbeat((*this)[id].channel.agent_pulse, now);
+}
+
+void Sessions::leave_out(Duration suspension) {
+  for (const core::SessionId id : active_) (*this)[id].pulse.leave_out(suspension);
 }
 
 bool Sessions::prepare_to_sleep() {

@@ -97,6 +97,8 @@ class Sessions {
   /// Heartbeats the agent's pulse, and feels each rank's.
   void tick(Instant now);
   void heartbeat(Instant now);
+  /// No rank is accused of its silence for so much of the time since the last tick.
+  void leave_out(Duration suspension);
 
   /// Asks the ranks to ring. False if one has written meanwhile. `wake` undoes it either way.
   bool prepare_to_sleep();

@@ -53,6 +53,10 @@ class Engine final : LinkObserver {
     tick();
     return true;
   }
+  /// After a gap this comes before `advance`. Unless it is null, the host sees it to its end first.
+  std::unique_ptr<Awakening> wake(Instant now) { return detector_.wake(now); }
+  /// The agent may be killed as soon as its last rank has left, as by a batch system.
+  void expect_clean_up() { detector_.expect_clean_up(); }
   /// So much time has passed since `advance`. This moves the clock, and runs no timer.
   void note_delay(Duration delay) {
     require_lock();

@@ -76,6 +76,11 @@ inline constexpr Duration rank_time_after_waking = time_to_pulse + 2 * tick_inte
 /// Another machine gets this long to answer.
 inline constexpr Duration machine_time_after_waking = waking_deadline - 2 * tick_interval;
 static_assert(rank_time_after_waking + 2 * tick_interval < waking_deadline);
+/// The job has been suspended if no machine has run for this long. Shorter times count as pauses.
+inline constexpr Duration shortest_suspension = harmless_silence / 2;
+/// An agent that wakes spends at most this long on finding that out.
+inline constexpr Duration time_to_ask_after_waking = 200ms;
+static_assert(time_to_ask_after_waking < rank_time_after_waking);
 
 // Calls that wait for another machine.
 

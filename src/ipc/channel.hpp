@@ -162,6 +162,7 @@ class PulseWatch {
   /// After a pause of the watcher's own, the other side has little time to show that it has woken
   /// too. So if the `thread` that beats is given, its waiting for a core then is a sign, once.
   const Silence& feel(const std::atomic<std::uint64_t>& pulse, Instant now, pid_t thread = 0);
+  void leave_out(Duration suspension) { felt_at_ += suspension; }
 
  private:
   [[nodiscard]] bool is_waking(pid_t thread) const;

@@ -4,6 +4,8 @@
 // All calls, in either direction, are made under the engine lock.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 
 #include "base/secret.hpp"
@@ -36,6 +38,8 @@ class Backend : public core::Network {
 
   /// This is readable while a datagram waits that should be answered at once.
   [[nodiscard]] virtual const Descriptor& datagram_descriptor() const = 0;
+  /// Reads those datagrams, and tells the listener of nothing.
+  virtual void divert_datagrams(absl::FunctionRef<void(ByteView)> accept) = 0;
 };
 
 struct BackendConfig {

@@ -12,6 +12,10 @@ namespace orrery::wire {
 /// The `wanted` of a heartbeat that is multicast, which only makes its sender known.
 inline constexpr Incarnation anybody{UINT64_MAX};
 
+/// Set in the `stamp` of a ping whose pong is to renew no lease, and only shows that the ping has
+/// arrived. An agent that has just woken answers such a ping before its timers have run.
+inline constexpr std::uint64_t leaseless_stamp = 1ULL << 63;
+
 enum class GossipKind : std::uint8_t {
   none,
   request,  ///< Asks for the receiver's liveness table. It is a ping, but keeps no lease.

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# with_slurm.sh COMMAND...: runs the command on a Slurm cluster of two nodes, "first" and "second".
+# with_slurm.sh COMMAND...: runs the command on a Slurm cluster of two nodes, "first" and "second",
+# and of as many more as FURTHER_NODES says.
 # The cluster lives in network, mount and process namespaces of its own, and ends with the
 # command. Needs root.
 set -euo pipefail
@@ -10,12 +11,13 @@ fi
 
 state=/run/slurm-test
 mount -t tmpfs tmpfs /run
-mkdir -p $state/{controller,first,second,tmp}
+nodes=(first second $(seq -f further%g "${FURTHER_NODES:-0}"))
+mkdir -p $state/{controller,tmp} "${nodes[@]/#/$state/}"
 ip link set lo up
 # Slurm resolves no name on a host whose only address is 127.0.0.1.
 ip address add 127.0.0.2/8 dev lo
 hostname controller
-echo '127.0.0.1 localhost controller first second' > $state/hosts
+echo "127.0.0.1 localhost controller ${nodes[*]}" > $state/hosts
 mount --bind $state/hosts /etc/hosts
 
 export SLURM_CONF=$state/slurm.conf
@@ -35,8 +37,7 @@ TaskPlugin=task/none
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU
 SlurmdParameters=config_overrides
-NodeName=first Port=7001 CPUs=4
-NodeName=second Port=7002 CPUs=4
+$(for index in "${!nodes[@]}"; do echo "NodeName=${nodes[index]} Port=$((7001 + index)) CPUs=4"; done)
 PartitionName=all Nodes=ALL Default=YES State=UP
 END
 
@@ -44,12 +45,12 @@ mungekey --create --keyfile=$state/munge.key
 munged --force --socket=$state/munge.socket --key-file=$state/munge.key \
   --pid-file=$state/munge.pid --log-file=$state/munge.log --seed-file=$state/munge.seed
 slurmctld -D > $state/controller.log 2>&1 &
-for node in first second; do
+for node in "${nodes[@]}"; do
   unshare --uts --mount sh -c "hostname $node && mount -t tmpfs tmpfs $state/tmp &&
     exec slurmd -D -N $node" > $state/$node.log 2>&1 &
 done
 
-until [[ $(sinfo --noheader --states=idle --format=%D 2> /dev/null) == 2 ]]; do
+until [[ $(sinfo --noheader --states=idle --format=%D 2> /dev/null) == "${#nodes[@]}" ]]; do
   if ((SECONDS > 40)); then
     tail $state/*.log >&2
     exit 1

@@ -19,7 +19,7 @@ void expect_promises_kept(const TrialPlan& plan) {
       << (plan.stops ? " --stops" : "") << (plan.flaps ? " --flaps" : "")
       << (plan.leavers ? " --leavers" : "") << (plan.piles ? " --piles" : "")
       << (plan.addresses ? " --addresses" : "") << (plan.pairs ? " --pairs" : "")
-      << (plan.direct ? " --direct" : "");
+      << (plan.direct ? " --direct" : "") << (plan.suspensions ? " --suspensions" : "");
 }
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
@@ -40,6 +40,12 @@ TEST(Simulation, StopsThatEndInCutsKeepThePromises) {
 TEST(Simulation, OutagesInQuickSuccessionKeepThePromises) {
   for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
     expect_promises_kept({.seed = seed, .flaps = true});
+  }
+}
+
+TEST(Simulation, SuspensionsKeepThePromises) {
+  for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
+    expect_promises_kept({.seed = seed, .suspensions = true});
   }
 }
 

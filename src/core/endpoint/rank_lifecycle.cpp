@@ -569,7 +569,8 @@ bool RankLifecycle::dismiss(Endpoint& endpoint) {
   if (endpoint.unfinished > (endpoint.leave_request ? 1 : 0)) return false;
   // Once the call has returned, the machine may be switched off. Those who had not heard would
   // then take the rank for lost, and never hand over what it sent.
-  if (endpoint.leave_request && endpoint.alive && !endpoint.leave_notice.all_have_heard())
+  if (endpoint.leave_request && endpoint.alive &&
+      (!endpoint.leave_notice.all_have_heard() || detector_.holds_leaves_up()))
     return false;
   SlotState& seat = endpoints_.seat_of(endpoint);
   if (endpoint.leave_request && endpoint.alive && !seat.endpoint)

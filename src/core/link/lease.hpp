@@ -65,6 +65,9 @@ class Lease {
     confirmed_at_ = std::max(confirmed_at_, pinged_at + prolongation);
   }
 
+  /// For time that has passed, though the engine's clock has left it out.
+  void backdate(Duration time) { confirmed_at_ -= time; }
+
   [[nodiscard]] bool held() const { return held_; }
   [[nodiscard]] Duration age(Instant now) const { return now - confirmed_at_; }
   [[nodiscard]] bool due(Instant now) const { return age(now) >= renewal_interval; }

@@ -12,6 +12,8 @@ constexpr std::size_t slots_told_to_strangers =
 /// cost about as much as the heartbeats of a calm job do.
 constexpr std::size_t burst_of_turns = 12;
 constexpr std::size_t ticks_between_turns = 4;
+/// When all machines end at once, each is sent this many datagrams in a tick, which a socket holds.
+constexpr std::size_t told_in_a_tick = 128;
 /// A job that ends all at once is over by then, and has no use for the news.
 constexpr std::size_t quiet_ticks_after_finish = 750ms / tick_interval;
 
@@ -31,11 +33,22 @@ std::vector<wire::Notice> notices_of(const Departures& departures, const wire::A
   return notices;
 }
 
+bool has_ranks(const Machine& machine, const Directory& directory) {
+  for (wire::Slot slot; slot.value < directory.ranks_on(machine.id); ++slot.value) {
+    const bool is_dead = slot.value < machine.members.size() &&
+                         machine.members[slot].state == wire::MemberState::dead;
+    if (!is_dead && !machine.departures.has_left(slot)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
-DepartureNews::DepartureNews(Directory& directory, HeartbeatWriter& heartbeat_writer,
+DepartureNews::DepartureNews(const Environment& environment, Directory& directory,
+                             HeartbeatWriter& heartbeat_writer,
                              const std::vector<Machine*>& neighbours)
-    : directory_(directory),
+    : environment_(environment),
+      directory_(directory),
       heartbeat_writer_(heartbeat_writer),
       neighbours_(neighbours),
       waits_(directory.job_size()),
@@ -49,7 +62,51 @@ bool DepartureNews::announce(wire::Slot slot, std::uint16_t generation) {
     self.departures.note_tenure({slot, slot}, wire::first_of_tenure(generation));
   }
   pass_on_changes(self);
+  if (expects_clean_up_ && !has_ranks(self, directory_)) begin_telling_all();
   return self.departures.ended_tenures().run_count() <= directory_.announced_runs(self.id);
+}
+
+void DepartureNews::begin_telling_all() {
+  untold_.clear();
+  unconfirmed_.clear();
+  for (std::size_t distance = 1; distance < directory_.job_size(); ++distance)
+    untold_.push_back(&directory_[directory_.after_self(distance)]);
+  // The pong of an ordinary ping would not show that the notices have arrived.
+  stamp_ = wire::leaseless_stamp | heartbeat_writer_.stamp();
+  telling_since_ = environment_.now;
+  tell_some();
+}
+
+/// A machine whose ranks have left is told once too, as it may be waiting for this one in turn.
+void DepartureNews::tell_some() {
+  std::erase_if(unconfirmed_, [this](const Machine* machine) { return !needs_news(*machine); });
+  if (environment_.now - telling_since_ >= lease_duration) unconfirmed_.clear();
+  std::deque<Machine*>& queue = untold_.empty() ? unconfirmed_ : untold_;
+  if (queue.empty()) return;
+  const Machine& self = directory_.self();
+  const auto notices =
+      notices_of(self.departures, self.agent_id, directory_.announced_runs(self.id));
+  for (std::size_t count = std::min(queue.size(), told_in_a_tick); count > 0; --count) {
+    Machine* machine = queue.front();
+    queue.pop_front();
+    wire::Heartbeat heartbeat = heartbeat_writer_.heartbeat_for(*machine);
+    for (std::span rest = notices; !rest.empty();) {
+      const auto part = rest.first(std::min(rest.size(), wire::notices_per_heartbeat));
+      rest = rest.subspan(part.size());
+      if (rest.empty() && needs_news(*machine)) heartbeat.stamp = stamp_;
+      heartbeat_writer_.send(machine->agent_id.address, heartbeat, part);
+    }
+    if (heartbeat.stamp != 0) unconfirmed_.push_back(machine);
+  }
+}
+
+bool DepartureNews::needs_news(const Machine& machine) const {
+  return machine.link.state != LinkState::lost && machine.finished == 0 &&
+         has_ranks(machine, directory_);
+}
+
+void DepartureNews::hear_pong(const Machine& machine, std::uint64_t pong) {
+  if (pong != 0 && pong == stamp_) std::erase(unconfirmed_, &machine);
 }
 
 std::vector<wire::Notice> DepartureNews::inherited_notices_for(const Machine& listener) const {
@@ -87,6 +144,7 @@ void DepartureNews::hear(Machine& subject, const wire::Notice& notice) {
   std::ranges::copy_if(leavers, std::back_inserter(refilled_), [&](wire::PeerId leaver) {
     return !subject.departures.has_left(leaver.slot);
   });
+  if (holds_leaves_up() && !needs_news(subject)) std::erase(unconfirmed_, &subject);
   pass_on_changes(subject);
 }
 
@@ -140,6 +198,7 @@ void DepartureNews::pass_on_changes(Machine& subject) {
 }
 
 void DepartureNews::tick() {
+  if (holds_leaves_up()) tell_some();
   if (++ticks_ % ticks_between_turns == 0) turns_.refill(1, burst_of_turns);
   if (heartbeat_writer_.tidings.finished > 0 && ++ticks_since_finish_ <= quiet_ticks_after_finish)
     return;

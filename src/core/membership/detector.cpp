@@ -186,6 +186,7 @@ void Detector::hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView
   }
   if (heartbeat.epoch > link.epoch) follow_into_epoch(machine, heartbeat);
   termination_.hear(machine, heartbeat);
+  departure_news_.hear_pong(machine, heartbeat.pong);
   machine.gossip.roster_changed |= heartbeat.roster_changed != 0;
 
   if (heartbeat.stamp != 0) answer(machine, heartbeat);

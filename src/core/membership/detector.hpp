@@ -9,6 +9,7 @@
 // that reaches one of them turns to `LivenessGossip`, whose cost doesn't depend on the failures.
 #pragma once
 
+#include "core/membership/awakening.hpp"
 #include "core/membership/departure_news.hpp"
 #include "core/membership/incarnation_order.hpp"
 #include "core/membership/liveness_gossip.hpp"
@@ -27,6 +28,9 @@ class Detector {
   /// The host has checked that it comes from a holder of the secret.
   void receive(ByteView datagram);
   void tick();
+  std::unique_ptr<Awakening> wake(Instant now) {
+    return Awakening::begin(environment_, directory_, heartbeat_writer_, now);
+  }
   /// Sends the notices that have gathered.
   void flush() { heartbeat_writer_.flush(); }
 
@@ -45,6 +49,9 @@ class Detector {
     const bool is_told = departure_news_.announce(slot, generation);
     if (!is_told && !heartbeat_writer_.tidings.roster_changed) announce_roster_change(false);
   }
+  /// These two are as in DepartureNews.
+  void expect_clean_up() { departure_news_.expect_clean_up(); }
+  [[nodiscard]] bool holds_leaves_up() const { return departure_news_.holds_leaves_up(); }
   void inherit_departure(wire::Slot rank) { departure_news_.inherit(rank); }
   /// The leavers that, by the datagrams since the last call, have turned out to have successors.
   std::vector<wire::PeerId> take_refilled_slots() { return departure_news_.take_refilled_slots(); }
@@ -113,7 +120,7 @@ class Detector {
   HeartbeatWriter heartbeat_writer_{environment_, directory_};
   IncarnationOrder incarnation_order_{environment_, directory_, links_, heartbeat_writer_};
   Termination termination_{environment_, directory_, heartbeat_writer_, neighbours_};
-  DepartureNews departure_news_{directory_, heartbeat_writer_, neighbours_};
+  DepartureNews departure_news_{environment_, directory_, heartbeat_writer_, neighbours_};
   LivenessGossip liveness_gossip_{environment_, directory_, heartbeat_writer_, neighbours_};
   NewsFlood news_flood_{environment_, directory_,      heartbeat_writer_,
                         neighbours_,  departure_news_, liveness_gossip_};

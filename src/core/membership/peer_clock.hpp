@@ -25,12 +25,18 @@ class PeerClock {
                                      std::uint32_t uptime_ms) const {
     const Duration skipped = own.skipped() - skipped_before_;
     if (now - skipped - compared_at_ > comparison_lifetime || skipped >= most_missed) return {};
-    const Duration passed_there = static_cast<std::int32_t>(uptime_ms - uptime_ms_) * 1ms;
-    const Duration missed = passed_there - (now - compared_at_);
+    const Duration missed = lead(now, uptime_ms);
     return missed >= least_missed ? std::min(missed, most_missed) : Duration{};
   }
 
+  [[nodiscard]] bool is_known() const { return compared_at_ != never; }
+  /// How much more time has passed there than here, from the comparison to that reading and `now`.
+  [[nodiscard]] Duration lead(Instant now, std::uint32_t uptime_ms) const {
+    return static_cast<std::int32_t>(uptime_ms - uptime_ms_) * 1ms - (now - compared_at_);
+  }
+
  private:
+  static constexpr Instant never{-1h};
   /// A neighbour answers again within this. An older comparison would leave it open when the pause
   /// was, and so whether it belongs to a silence that is being timed now.
   static constexpr Duration comparison_lifetime = 650ms;
@@ -38,7 +44,7 @@ class PeerClock {
   /// Every deadline has passed by then, so a longer pause makes no difference.
   static constexpr Duration most_missed = 10s;
 
-  Instant compared_at_{-1h};
+  Instant compared_at_ = never;
   Duration skipped_before_{};
   std::uint32_t uptime_ms_ = 0;
 };

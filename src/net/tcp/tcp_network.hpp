@@ -25,6 +25,9 @@ class TcpNetwork : public Backend {
   void advance(Instant now) override;
   void tick(Instant now) override;
   [[nodiscard]] const Descriptor& datagram_descriptor() const override { return udp_.socket(); }
+  void divert_datagrams(UdpPort::Accept accept) override {
+    udp_.receive_urgent(Clock::now(), accept);
+  }
 
   [[nodiscard]] core::NetworkProperties properties() const override {
     return {.has_direct_connections = true};

@@ -8,6 +8,8 @@ namespace {
 
 /// The contract's time for a machine to report after it wakes.
 constexpr Duration time_after_waking = 500ms;
+/// Its time for a machine to find out that the job was suspended.
+constexpr Duration time_to_ask = 210ms;
 /// Two neighbours that have been in touch for this long have compared their clocks.
 constexpr Duration acquaintance = 1500ms;
 
@@ -45,9 +47,23 @@ bool had_witness(World& world, const Agent& sleeper, const Agent::Pause& pause) 
   return found;
 }
 
-/// Puts `due` off by the pauses before it that the agent had no way to know of.
+/// Whether another machine was paused too, then or while the sleeper asked. If not, it was paused
+/// alone, and gets no allowance whatever it has left out.
+bool overlaps_another(World& world, const Agent& sleeper, const Agent::Pause& pause) {
+  return std::ranges::any_of(world.agents, [&](const Agent& other) {
+    return other.site() != sleeper.site() &&
+           std::ranges::any_of(other.pauses(), [&](const Agent::Pause& its) {
+             return its.start <= pause.end + time_to_ask && its.end > pause.start;
+           });
+  });
+}
+
+/// Puts `due` off by the suspensions before it, and by the pauses that the agent had no way to know
+/// of.
 Instant without_unknowable_pauses(World& world, const Agent& agent, Instant since, Instant due) {
   for (const Agent::Pause& pause : agent.pauses()) {
+    if (pause.left_out > 0ns && pause.start <= due && overlaps_another(world, agent, pause))
+      due += std::clamp(pause.end + time_to_ask - since, Duration{}, pause.left_out);
     if (pause.clock_runs || pause.end <= since || pause.start > due || pause.end > world.now())
       continue;
     if (!had_witness(world, agent, pause)) due += pause.end - std::max(pause.start, since);

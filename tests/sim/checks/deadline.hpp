@@ -1,7 +1,8 @@
 // When an error is due under promise 4.
 //
 // It is due 5 s after the later of the fault and the post. If that falls in a pause of the machine
-// that has to report it, or within 0.5 s after one, it is due 0.5 s after the waking.
+// that has to report it, or within 0.5 s after one, it is due 0.5 s after the waking. The time of a
+// suspension of the job doesn't count.
 //
 // One case goes beyond the contract, because nothing can meet it. A machine whose clock stood
 // still in a pause can't know that time has passed, unless another machine tells it. Where no

@@ -568,7 +568,7 @@ bool FailureCheck::had_long_silence(Site one, Site other, Instant since,
   Instant end{-1h};
   for (const Outage& outage : world_.outages.all()) {
     if (outage.kind == Outage::Kind::reset || !outage.touches(one, other)) continue;
-    if (counts && !counts(outage)) continue;
+    if (!outage.excuses_errors || (counts && !counts(outage))) continue;
     if (is_a_lull(one, other, end, outage.start)) start = outage.start;
     if (outage.kind == Outage::Kind::crash) start = Instant{-1h};
     end = std::max(end, std::min(outage.end, world_.now()));

@@ -10,8 +10,12 @@ constexpr std::uint64_t packets_to_greet = 6;
 
 }  // namespace
 
-Mischief::Mischief(World& world, Workload& workload, Temper temper)
-    : world_(world), workload_(workload), random_(world.random()), temper_(temper) {
+Mischief::Mischief(World& world, Workload& workload, Temper temper, bool suspends)
+    : world_(world),
+      workload_(workload),
+      random_(world.random()),
+      temper_(temper),
+      suspends_(suspends) {
   world_.populate = [this](Agent& successor, const Agent& predecessor) {
     populate(successor, predecessor, {});
   };
@@ -33,6 +37,7 @@ void Mischief::arm_again() {
 
 void Mischief::relent() {
   relented_ = true;
+  if (world_.now() < suspended_until_) world_.run_for(suspended_until_ - world_.now());
   for (const Action& remedy : remedies_) remedy();
 }
 
@@ -55,6 +60,7 @@ void Mischief::strike(Site site) {
   if (harmless && world_.now() < busy_until_) choice = 0;
   ++faults_;
   arm_again();
+  if (suspends_ && choice != 0 && random_.one_in(2)) return suspend();
   if (temper_ == Temper::stops && !random_.one_in(4)) return stop_and_cut(site);
   if (temper_ == Temper::flaps && !random_.one_in(8)) return flap(site);
   if (temper_ == Temper::leavers && random_.one_in(2)) return make_rank_leave(site);
@@ -124,6 +130,19 @@ void Mischief::pause(Site site, std::optional<Duration> length) {
   if (random_.one_in(3)) world_.agent(site).fill_socket();
   undo_after(length ? *length : some_length(),
              [this, &agent = world_.agent(site)] { world_.wake(agent); });
+}
+
+void Mischief::suspend() {
+  // The machines have to have met.
+  if (world_.now() < std::max(suspended_until_, Instant{1s})) return;
+  const Duration skew = random_.one_of<Duration>({0s, 100ms, harmless_length, harmless_length});
+  const Duration length = random_.between(1s, random_.one_of<Duration>({4s, 60s}));
+  world_.suspend(length, skew, temper_ != Temper::harmless);
+  suspended_until_ = world_.now() + length + skew + least_gap;
+  busy_until_ = std::max(busy_until_, suspended_until_ + rest);
+  world_.timeline.after(length + random_.up_to(skew), [this] {
+    if (!relented_) workload_.burst();
+  });
 }
 
 /// The gaps are barely long enough for the outages not to count as one.

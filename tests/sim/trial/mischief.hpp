@@ -18,7 +18,8 @@ enum class Temper : std::uint8_t {
 
 class Mischief {
  public:
-  Mischief(World& world, Workload& workload, Temper temper);
+  /// If it `suspends`, half of the faults are suspensions of the whole job.
+  Mischief(World& world, Workload& workload, Temper temper, bool suspends);
 
   /// The fault strikes an agent right after it has taken one of the next few steps.
   void arm();
@@ -40,6 +41,7 @@ class Mischief {
   void cut(Site site, std::optional<Duration> length = {});
   void cut_a_tenth(Site site);
   void pause(Site site, std::optional<Duration> length = {});
+  void suspend();
   void flap(Site site);
   void stop_rank(Site site);
   void stop_and_cut(Site site);
@@ -63,6 +65,8 @@ class Mischief {
   Workload& workload_;
   Random& random_;
   Temper temper_;
+  bool suspends_;
+  Instant suspended_until_;
   bool relented_ = false;
   Instant busy_until_;
   std::size_t steps_left_ = 0;

@@ -22,12 +22,13 @@ void print_crash_note() {
 }
 
 void name_seed_on_crash(const TrialPlan& plan) {
-  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}{}{}{}\n",
-                           plan.seed, plan.machines, plan.stops ? " --stops" : "",
-                           plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "",
-                           plan.holdups ? " --holdups" : "", plan.stints ? " --stints" : "",
-                           plan.piles ? " --piles" : "", plan.addresses ? " --addresses" : "",
-                           plan.pairs ? " --pairs" : "", plan.direct ? " --direct" : "");
+  crash_note =
+      fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}{}{}{}{}\n", plan.seed,
+                  plan.machines, plan.stops ? " --stops" : "", plan.flaps ? " --flaps" : "",
+                  plan.leavers ? " --leavers" : "", plan.holdups ? " --holdups" : "",
+                  plan.stints ? " --stints" : "", plan.piles ? " --piles" : "",
+                  plan.addresses ? " --addresses" : "", plan.pairs ? " --pairs" : "",
+                  plan.direct ? " --direct" : "", plan.suspensions ? " --suspensions" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();
@@ -107,13 +108,14 @@ Temper some_temper(const TrialPlan& plan, Random& random) {
   if (plan.leavers && plan.holdups) return Temper::stuck_writers;
   if (plan.leavers) return Temper::leavers;
   if (plan.holdups) return Temper::holdups;
-  return random.one_in(5) ? Temper::harmless : Temper::anything;
+  return random.one_in(plan.suspensions ? 2 : 5) ? Temper::harmless : Temper::anything;
 }
 
 class Trial {
  public:
   explicit Trial(const TrialPlan& plan)
-      : world_(some_layout(plan)), mischief_(world_, workload_, some_temper(plan, random_)) {
+      : world_(some_layout(plan)),
+        mischief_(world_, workload_, some_temper(plan, random_), plan.suspensions) {
     world_.observers.push_back(&workload_);
     workload_.makes_piles = plan.piles;
     if (plan.tamper_with_report)

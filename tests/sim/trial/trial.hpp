@@ -28,6 +28,7 @@ struct TrialPlan {
   Pairs::Bug pair_bug = Pairs::Bug::none;
   bool direct = false;  ///< Gives pairs direct connections, and favours their small messages.
   Direct::Bug direct_bug = Direct::Bug::none;
+  bool suspensions = false;  ///< Favours suspensions of the whole job.
   bool verbose = false;
   /// For planting a bug, as in a World.
   std::function<void(std::vector<std::byte>&)> tamper_with_report;

@@ -94,7 +94,7 @@ wire::JobTable Agent::current_table() {
 }
 
 Duration Agent::job_age_at_launcher() const {
-  return world_.now() + clock_offset_ - job_began_at_;
+  return clock() + suspended_ - job_began_at_;
 }
 
 Instant Agent::clock() const {
@@ -112,11 +112,47 @@ void Agent::fill_socket() {
 }
 
 void Agent::wake() {
-  if (state_ != State::paused) return;
-  state_ = State::running;
+  if (state_ != State::paused || awakening_) return;
   Pause& pause = pauses_.back();
   pause.end = world_.now();
   if (!pause.clock_runs) clock_offset_ -= pause.end - pause.start;
+  awakening_ = engine_->wake(clock());
+  if (!awakening_) return resume({});
+  for (const auto& datagram : waiting_datagrams_) awakening_->receive(datagram);
+  keep_asking();
+}
+
+void Agent::keep_asking() {
+  if (!awakening_) return;
+  if (awakening_->is_settled(clock())) return resume(awakening_->end(clock()));
+  const auto is_current = [this, pause = pauses_.size()] {
+    return awakening_ && pauses_.size() == pause;
+  };
+  for (const wire::NetworkAddress& host : awakening_->ask(clock())) {
+    world_.network.call_host(agent_id().address, host, [=, this] {
+      if (is_current()) awakening_->note_host(host);
+    });
+  }
+  world_.timeline.after(5ms, [=, this] {
+    if (is_current()) keep_asking();
+  });
+}
+
+void Agent::resume(Duration suspension) {
+  Pause& pause = pauses_.back();
+  state_ = State::running;
+  awakening_.reset();
+  waiting_datagrams_.clear();
+  if (suspension > 0ns)
+    world_.timeline.trace("site {} leaves out {:.3f} s", site_, seconds(suspension));
+  pause.left_out = suspension;
+  suspended_ += suspension;
+  clock_offset_ -= suspension;
+  // As the real host does, this makes up for the ticks since a pause has ended.
+  for (Instant at = pause.end; suspension == 0ns && at < world_.now(); at += core::tick_interval) {
+    if (engine_->advance(at + clock_offset_)) watch_ranks(at + clock_offset_);
+  }
+  if (pause.end < world_.now() && world_.after_fault) world_.after_fault();
   // Sockets are read in any order, and before or after the ranks' queues.
   std::vector<Action> actions = std::exchange(waiting_events_, {});
   world_.random().shuffle(actions);
@@ -142,6 +178,7 @@ void Agent::end(State state, bool powered) {
       process->become(Process::State::dead);
     }
   }
+  awakening_.reset();
   engine_.reset();
   connections_.clear();
   wires_.clear();
@@ -279,20 +316,21 @@ void Agent::on_datagram(ByteView bytes) {
     advance();
     engine_->datagram(bytes);
     flush(true);
-  } else if (waiting_events_.size() < datagrams_kept) {
+  } else if (awakening_ || waiting_events_.size() < datagrams_kept) {
+    awakening_ ? awakening_->receive(bytes)
+               : void(waiting_datagrams_.emplace_back(bytes.begin(), bytes.end()));
     when_awake([this, kept = std::vector(bytes.begin(), bytes.end())] { on_datagram(kept); });
   }
 }
 
 void Agent::advance() {
   if (!engine_->advance(world_.now() + clock_offset_)) return;
-  watch_ranks();
+  watch_ranks(clock());
   for (const auto& datagram : std::exchange(siding_, {})) engine_->datagram(datagram);
 }
 
 /// As the real host does, this counts the ticks in which a rank has shown no pulse.
-void Agent::watch_ranks() {
-  const Instant now = world_.now() + clock_offset_;
+void Agent::watch_ranks(Instant now) {
   const Duration elapsed = now - std::exchange(watched_at_, now);
   for (std::size_t session = 0; session < sessions_.size(); ++session) {
     Process& process = *sessions_[session];

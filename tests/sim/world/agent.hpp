@@ -20,6 +20,7 @@ class Agent final : core::Host, core::Network, Station {
     Instant start;
     Instant end = Instant::max();
     bool clock_runs = true;
+    Duration left_out{};  ///< So much of it, the agent has taken for a suspension of the job.
   };
 
   static constexpr std::uint64_t copied_bytes_per_microsecond = 8000;
@@ -67,6 +68,7 @@ class Agent final : core::Host, core::Network, Station {
 
   [[nodiscard]] Duration job_age_at_launcher() const;
   void wake();
+  [[nodiscard]] bool is_waking() const { return awakening_ != nullptr; }
   void crash(bool powered);
   /// Breaks one connection, and returns the site at its other end. That end may not be told.
   std::optional<Site> reset_a_connection();
@@ -164,8 +166,10 @@ class Agent final : core::Host, core::Network, Station {
 
   Process& process_of(core::SessionId session);
   void advance();
-  void watch_ranks();
+  void watch_ranks(Instant now);
   bool take_prompt_commands();
+  void keep_asking();
+  void resume(Duration suspension);
   void keep_ticking();
   void flush(bool bare_acknowledgements);
   /// An event of the protocols, as opposed to a timer or a heartbeat.
@@ -240,6 +244,9 @@ class Agent final : core::Host, core::Network, Station {
   Instant halted_at_;
   Instant ended_at_ = Instant::max();
   std::vector<Pause> pauses_;
+  std::vector<std::vector<std::byte>> waiting_datagrams_;  ///< Copies of those among the events.
+  std::unique_ptr<core::Awakening> awakening_;  ///< The agent counts as paused while it has one.
+  Duration suspended_{};
   Duration clock_offset_;
   Instant work_clock_;
   Instant job_began_at_;  ///< As its launcher has it, on the machine's clock.

@@ -144,6 +144,15 @@ void Network::knock(const wire::NetworkAddress& from, const wire::NetworkAddress
   });
 }
 
+void Network::call_host(const wire::NetworkAddress& from, const wire::NetworkAddress& to,
+                        Action answered) {
+  const SocketHandle near = make_sockets(from, to);
+  const SocketHandle far = other_end(near);
+  carry_once(near, {Segment::Kind::greeting}, [=, this, then = std::move(answered)] {
+    if (ports_[far->port].station != nullptr) carry_once(far, {Segment::Kind::greeting}, then);
+  });
+}
+
 SocketHandle Network::dial(Station& station, const wire::NetworkAddress& from,
                            const wire::NetworkAddress& to, const wire::Greeting& greeting) {
   SocketHandle socket = make_sockets(from, to);

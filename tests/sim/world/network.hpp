@@ -102,6 +102,8 @@ class Network {
   /// A handshake, one packet of full size and an answer, none of which is repeated.
   void knock(const wire::NetworkAddress& from, const wire::NetworkAddress& to,
              const wire::Greeting& greeting, Action answered);
+  /// A handshake of TCP alone, which the kernel of a paused machine answers too.
+  void call_host(const wire::NetworkAddress& from, const wire::NetworkAddress& to, Action answered);
   [[nodiscard]] std::size_t room(const Socket& socket) const {
     return shape.socket_bytes - std::min(shape.socket_bytes, socket.outgoing_bytes);
   }

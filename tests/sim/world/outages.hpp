@@ -26,6 +26,7 @@ struct Outage {
   bool inward = true;
   Instant start;
   Instant end = Instant::max();
+  bool excuses_errors = true;  ///< False for a machine's part in a suspension of the whole job.
 
   [[nodiscard]] bool lasts() const { return end == Instant::max(); }
   [[nodiscard]] bool leads(Site from, Site to) const {

@@ -163,11 +163,26 @@ void World::pause(Site site, bool clock_runs) {
 }
 
 void World::wake(Agent& sleeper) {
-  if (sleeper.state() != Agent::State::paused) return;
+  if (sleeper.state() != Agent::State::paused || sleeper.is_waking()) return;
   timeline.trace("FAULT site {} wakes{}", sleeper.site(), superseded(sleeper) ? ", a zombie" : "");
   // The outage of a zombie ended when its successor started, but those who address it see it wake.
   superseded(sleeper) ? faulted() : set_outage(sleeper.site(), std::nullopt);
   sleeper.wake();
+}
+
+void World::suspend(Duration length, Duration skew, bool meets_other_faults) {
+  timeline.trace("FAULT the job is suspended for {:.3f} s", seconds(length));
+  const Duration in_stopping = random().up_to(skew);
+  for (Site site = 0; site < sites(); ++site) {
+    Agent& sleeper = agent(site);
+    const Duration wakes_after = in_stopping + length + random().up_to(skew - in_stopping);
+    timeline.after(random().up_to(in_stopping), [=, this, &sleeper, end = now() + wakes_after] {
+      if (sleeper.state() != Agent::State::running || superseded(sleeper)) return;
+      pause(site);
+      sites_[site].outage->excuses_errors = meets_other_faults;
+      timeline.at(end, [this, &sleeper] { wake(sleeper); });
+    });
+  }
 }
 
 void World::crash(Site site, bool powered) {

@@ -72,6 +72,9 @@ class World {
   /// Stops the whole machine, ranks and all.
   void pause(Site site, bool clock_runs = true);
   void wake(Agent& agent);
+  /// Has all machines paused together for `length`. The time between the first and the last to stop
+  /// and that between the first and the last to wake add up to at most `skew`.
+  void suspend(Duration length, Duration skew, bool meets_other_faults = false);
   /// Ends the agent and its processes. If the machine stays `powered`, connections are reset.
   void crash(Site site, bool powered);
   /// Starts a successor with no ranks yet, as a launcher does that has lost its agent.

@@ -1,0 +1,26 @@
+# A job that is suspended as a whole
+
+**The problem.** Batch systems suspend jobs for gang scheduling and preemption. After 3.5 s every lease had run out, so each agent gave up peers that had been paused with it. Yet a machine that was paused
+alone must still report its losses within 0.5 s of waking, and must not read what has waited in its sockets first. Nothing tells an agent which of the two has happened.
+
+**Options.** All were argued, and only the last was built.
+
+| Option | Against it |
+|---|---|
+| The launcher tells the agent, as for Ctrl-Z on one host | A frozen control group gives no signal, and under `srun` there is no launcher. |
+| Give every lease a moment after any pause | A dozen other timers would each need the same: stalls, leaves, drops, failure lists, the ranks' silence. |
+| Leave every pause out, and skip forward when a heartbeat shows that others ran | That makes each pause a stopped clock, the case with the loosest promise and three open bugs. Stale frames would be read first. |
+| Ask before the engine gets any time or input | The agent serves nobody for up to 0.2 s after such a pause. |
+
+**How it asks.** Heartbeats already carry the sender's clock, and each pong is compared with this machine's. So any heartbeat says how long its sender has run since this machine stopped.
+The engine's clock advances by the most that anybody has run, and the rest is left out. A machine that stopped early or wakes late then sees an ordinary pause of just that length. One that was paused
+alone leaves nothing out, and mostly knows so from the pings that wait in its socket, without sending anything.
+
+**Who wakes first** hears nothing. A peer that is still suspended is as silent as one that has crashed, and the crash must be reported within 0.5 s. That would allow machines to wake only 0.3 s apart. But the kernel of a suspended
+process still takes connections, and that of a crashed or cut-off machine doesn't. So the agent also dials, and counts a host that answers as paused. That peer then has its usual lease.
+
+**Wrong guesses.** The job's age looked like the clock to compare, but MPI's agents under `srun` are each a job of their own. And a threshold of 2 s, below which a pause is harmless anyway, would have left a hole:
+a suspension of 1.9 s from which one machine wakes 1 s late.
+
+**What is left.** A job of one machine has nobody to ask, and keeps the old rule, by which its ranks have 0.3 s to wake after their agent. A machine that is paused alone, while the only peer that it watches is
+paused too, can't be told from a suspension, and is one by the contract.

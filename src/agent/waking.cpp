@@ -1,0 +1,34 @@
+#include "agent/waking.hpp"
+
+#include <poll.h>
+
+namespace orrery::agent {
+namespace {
+
+constexpr Duration look_interval = 5ms;
+
+}  // namespace
+
+void see_through(core::Awakening& awakening, net::Backend& backend,
+                 const wire::NetworkAddress& own_address, Duration behind) {
+  std::vector<Descriptor> calls;
+  while (true) {
+    // This comes first, so that no answer is missed for a delay of this thread's own.
+    const Instant now = Clock::now() - behind;
+    backend.divert_datagrams([&](ByteView datagram) { awakening.receive(datagram); });
+    for (const Descriptor& call : calls) {
+      if (const auto host = os::remote_address(call)) awakening.note_host(*host);
+    }
+    if (awakening.is_settled(now)) return;
+    for (const wire::NetworkAddress& host : awakening.ask(Clock::now() - behind)) {
+      if (auto call = os::dial_from(own_address, host)) {
+        os::abort_on_close(calls.emplace_back(std::move(*call)));
+      } else if (errno == EMFILE) {
+        awakening.note_host(host);  // This agent's shortage says nothing against that machine.
+      }
+    }
+    std::ignore = os::await(backend.datagram_descriptor(), POLLIN, Clock::now() + look_interval);
+  }
+}
+
+}  // namespace orrery::agent

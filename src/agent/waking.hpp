@@ -1,0 +1,13 @@
+// The agent's part in core/membership/awakening.hpp: the sockets and the wait.
+#pragma once
+
+#include "core/membership/awakening.hpp"
+#include "net/backend.hpp"
+
+namespace orrery::agent {
+
+/// Returns once the awakening is settled. The engine's clock is `behind` the host's.
+void see_through(core::Awakening& awakening, net::Backend& backend,
+                 const wire::NetworkAddress& own_address, Duration behind);
+
+}  // namespace orrery::agent
