@@ -40,7 +40,7 @@ std::size_t thread_limit() {
 
 /// The limit counts the threads of other machines and jobs of the host too, so most are left alone.
 std::size_t threads_for_couriers(std::size_t ranks) {
-  const std::size_t limit = thread_limit();
+  static const std::size_t limit = thread_limit();
   return (limit - std::min(limit, threads_per_rank * ranks)) / 4;
 }
 

@@ -356,7 +356,7 @@ Outcome<Placement> settle(Session& session, const std::vector<pmix_rank_t>& loca
   if (!of_rank_0) return tl::unexpected(of_rank_0.error());
   const auto table = gather_table(session, of_rank_0->head);
   if (!table) return tl::unexpected(table.error());
-  const auto placement = part.and_then([&](const Part& own) {
+  auto placement = part.and_then([&](const Part& own) {
     return read_placement(session, local, *table, own, of_rank_0->head);
   });
   const wire::MachineId machine = table->ranks[session.rank()].machine;
@@ -375,7 +375,8 @@ Outcome<Placement> settle(Session& session, const std::vector<pmix_rank_t>& loca
     if (gate && *gate) std::ignore = os::await(*gate, POLLIN, Clock::now() + loading_patience);
     if (const auto met = session.fence(); !met) return tl::unexpected(met.error());
   }
-  return gate.and_then([&](const Descriptor&) { return placement; });
+  if (!gate) return tl::unexpected(gate.error());
+  return placement;
 }
 
 Outcome<Placement> meet(const Outcome<>& able) {

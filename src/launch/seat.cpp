@@ -32,6 +32,7 @@ struct Route {
 /// only from another.
 std::vector<Route> routes_of(const JobPlan& plan) {
   std::vector<Route> routes;
+  routes.reserve(2 * plan.contacts.size());
   for (const wire::NetworkAddress& contact : plan.contacts) routes.push_back({contact});
   if (!plan.listen || bootstrap::is_wildcard(*plan.listen)) return routes;
   for (const wire::NetworkAddress& contact : plan.contacts) {
