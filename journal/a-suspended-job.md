@@ -10,7 +10,7 @@ alone must still report its losses within 0.5 s of waking, and must not read wha
 | The launcher tells the agent, as for Ctrl-Z on one host | A frozen control group gives no signal, and under `srun` there is no launcher. |
 | Give every lease a moment after any pause | A dozen other timers would each need the same: stalls, leaves, drops, failure lists, the ranks' silence. |
 | Leave every pause out, and skip forward when a heartbeat shows that others ran | That makes each pause a stopped clock, the case with the loosest promise and three open bugs. Stale frames would be read first. |
-| Ask before the engine gets any time or input | The agent serves nobody for up to 0.2 s after such a pause. |
+| Ask before the engine gets any time or input | The agent serves nobody for up to 0.1 s after such a pause. |
 
 **How it asks.** Heartbeats already carry the sender's clock, and each pong is compared with this machine's. So any heartbeat says how long its sender has run since this machine stopped.
 The engine's clock advances by the most that anybody has run, and the rest is left out. A machine that stopped early or wakes late then sees an ordinary pause of just that length. One that was paused
@@ -21,6 +21,9 @@ process still takes connections, and that of a crashed or cut-off machine doesn'
 
 **Wrong guesses.** The job's age looked like the clock to compare, but MPI's agents under `srun` are each a job of their own. And a threshold of 2 s, below which a pause is harmless anyway, would have left a hole:
 a suspension of 1.9 s from which one machine wakes 1 s late.
+
+**What the simulation found.** Commands that had waited through a lone pause were no longer dated from before it once the asking had taken 0.1 s, so a leave was late (seed 1841). And a machine that had been lost
+before the pause, and whose clock was behind, ran on unnoticed (`SeatDispute`). Any word from a machine that is lost or unknown now means that the job has run.
 
 **What is left.** A job of one machine has nobody to ask, and keeps the old rule, by which its ranks have 0.3 s to wake after their agent. A machine that is paused alone, while the only peer that it watches is
 paused too, can't be told from a suspension, and is one by the contract.

@@ -16,8 +16,8 @@ job that left cores free used one node's memory. And it knew no quotas, so an ag
 | Way | Against it |
 |---|---|
 | It polls on a rank's second thread | It slows that rank for as long as there is traffic, and a step waits for the slowest. Argued. |
-| The kernel places it, and nobody polls, as before under `--cores-per-machine` | LATENCY_UNKNOWN |
-| As on a full machine, over all threads. Chosen. | LATENCY_FULL |
+| The kernel places it, and nobody polls, as before under `--cores-per-machine` | A waiting rank sleeps after 2 us, so each message pays for two wake-ups. Argued. |
+| As on a full machine, over all threads. Chosen. | The agent's threads may run beside their rank and not on its idle sibling, until the kernel moves the rank. |
 
-The figures are of `orrery bench latency` on four cores, which hwloc was told were two cores of two threads. No host here shows hyperthreads or a second node, so what
+None of this has been timed. No host here shows hyperthreads or a second node, so the tests describe such hosts to hwloc, and what
 sharing a real core or node costs has not been measured.

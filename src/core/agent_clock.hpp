@@ -28,13 +28,15 @@ class AgentClock {
     paused_at_ = previous;
     woke_at_ = now;
   }
+  /// After the latest pause, the agent has read no input until then.
+  void note_inputs_held_until(Instant until) { held_until_ = until; }
 
   /// The start and end of the latest pause.
   [[nodiscard]] Instant paused_at() const { return paused_at_; }
   [[nodiscard]] Instant woke_at() const { return woke_at_; }
   /// Since when the input that is read now may have been waiting. Deadlines count from there.
   [[nodiscard]] Instant inputs_since(Instant now) const {
-    return now - woke_at_ < time_to_catch_up ? paused_at_ : now;
+    return now - std::max(woke_at_, held_until_) < time_to_catch_up ? paused_at_ : now;
   }
   /// A skip rests on one machine's word, so the others get a moment to answer before they are lost.
   [[nodiscard]] bool has_just_skipped(Instant now) const {
@@ -52,6 +54,7 @@ class AgentClock {
   Duration skipped_{};
   Instant paused_at_{-1h};
   Instant woke_at_{-1h};
+  Instant held_until_{-1h};
   Instant skipped_to_{-1h};
 };
 

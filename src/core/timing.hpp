@@ -79,7 +79,7 @@ static_assert(rank_time_after_waking + 2 * tick_interval < waking_deadline);
 /// The job has been suspended if no machine has run for this long. Shorter times count as pauses.
 inline constexpr Duration shortest_suspension = harmless_silence / 2;
 /// An agent that wakes spends at most this long on finding that out.
-inline constexpr Duration time_to_ask_after_waking = 200ms;
+inline constexpr Duration time_to_ask_after_waking = 100ms;
 static_assert(time_to_ask_after_waking < rank_time_after_waking);
 
 // Calls that wait for another machine.

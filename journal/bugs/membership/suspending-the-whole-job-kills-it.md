@@ -8,6 +8,6 @@
 
 **Fix.** See [a suspended job](../../a-suspended-job.md).
 
-**Cost.** An agent that wakes from a pause of a second or more may serve nobody for 0.2 s.
+**Cost.** An agent that wakes from a pause of a second or more may serve nobody for 0.1 s.
 
 **Test.** The case, `Awakening.*`, and `simulate --suspensions`.

@@ -7,12 +7,13 @@ namespace {
 
 /// Each may cost a few descriptors for a moment. Neighbours come first, and all of them fit.
 constexpr std::size_t most_witnesses = 32;
+constexpr Duration asking_interval = 30ms;
 /// Further datagrams are dropped, as a full socket would drop them.
 constexpr std::size_t most_held = 4096;
 
 }  // namespace
 
-std::unique_ptr<Awakening> Awakening::begin(const Environment& environment, Directory& directory,
+std::unique_ptr<Awakening> Awakening::begin(Environment& environment, Directory& directory,
                                             HeartbeatWriter& heartbeat_writer, Instant now) {
   if (now - environment.host_now() < timing::shortest_suspension) return nullptr;
   std::unique_ptr<Awakening> awakening(
@@ -20,7 +21,7 @@ std::unique_ptr<Awakening> Awakening::begin(const Environment& environment, Dire
   return awakening->witnesses_.empty() ? nullptr : std::move(awakening);
 }
 
-Awakening::Awakening(const Environment& environment, Directory& directory,
+Awakening::Awakening(Environment& environment, Directory& directory,
                      HeartbeatWriter& heartbeat_writer, Instant now)
     : environment_(environment),
       directory_(directory),
@@ -58,8 +59,11 @@ void Awakening::receive(ByteView datagram) {
     others_ran_ =
         std::max(others_ran_, machine->clock.lead(environment_.now, heartbeat->uptime_ms));
   }
-  // No agent is started in a job that is suspended.
-  if (is_of_job && sender.succeeds(machine->agent_id)) others_ran_ = wire::job_age_limit;
+  // Nothing tells for how long a start has run that this machine doesn't know, or has lost.
+  if (is_of_job && !directory_.is_self(*machine) &&
+      (!is_known || machine->link.state == LinkState::lost)) {
+    others_ran_ = wire::job_age_limit;
+  }
 
   if (is_known && heartbeat->pong == stamp_) {
     const auto witness = std::ranges::find(witnesses_, machine, &Witness::machine);
@@ -78,7 +82,7 @@ void Awakening::receive(ByteView datagram) {
 std::vector<wire::NetworkAddress> Awakening::ask(Instant now) {
   std::vector<wire::NetworkAddress> hosts;
   if (now < next_asking_) return hosts;
-  next_asking_ = now + tick_interval;
+  next_asking_ = now + asking_interval;
   if (!first_asked_at_) first_asked_at_ = now;
   for (const auto& [machine, sign] : witnesses_) {
     if (sign == Sign::agent) continue;
@@ -104,8 +108,10 @@ bool Awakening::is_settled(Instant now) const {
 
 Duration Awakening::end(Instant now) {
   const auto missing = std::ranges::count(witnesses_, Sign::none, &Witness::sign);
-  if (suspension(woke_at_) < timing::shortest_suspension || 2 * missing > std::ssize(witnesses_))
+  if (suspension(woke_at_) < timing::shortest_suspension || 2 * missing > std::ssize(witnesses_)) {
+    environment_.clock.note_inputs_held_until(now + environment_.clock.skipped());
     return {};
+  }
   // A machine that has crashed or been cut off meanwhile is no more forgiven than after a pause.
   for (const auto& [machine, sign] : witnesses_) {
     if (sign == Sign::none) machine->lease.backdate(suspension(now));

@@ -19,7 +19,7 @@ class Awakening {
  public:
   /// Null if the pause until `now` is too short, or there is nobody to ask. All times are by the
   /// clock that the host gives to the engine.
-  static std::unique_ptr<Awakening> begin(const Environment& environment, Directory& directory,
+  static std::unique_ptr<Awakening> begin(Environment& environment, Directory& directory,
                                           HeartbeatWriter& heartbeat_writer, Instant now);
 
   /// Takes every datagram, starting with those that have waited.
@@ -42,11 +42,11 @@ class Awakening {
     Sign sign = Sign::none;
   };
 
-  Awakening(const Environment& environment, Directory& directory, HeartbeatWriter& heartbeat_writer,
+  Awakening(Environment& environment, Directory& directory, HeartbeatWriter& heartbeat_writer,
             Instant now);
   [[nodiscard]] Duration suspension(Instant now) const { return now - paused_at_ - others_ran_; }
 
-  const Environment& environment_;
+  Environment& environment_;
   Directory& directory_;
   HeartbeatWriter& heartbeat_writer_;
   Instant paused_at_;

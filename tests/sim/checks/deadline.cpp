@@ -9,7 +9,7 @@ namespace {
 /// The contract's time for a machine to report after it wakes.
 constexpr Duration time_after_waking = 500ms;
 /// Its time for a machine to find out that the job was suspended.
-constexpr Duration time_to_ask = 210ms;
+constexpr Duration time_to_ask = 110ms;
 /// Two neighbours that have been in touch for this long have compared their clocks.
 constexpr Duration acquaintance = 1500ms;
 

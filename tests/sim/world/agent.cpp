@@ -120,6 +120,10 @@ void Agent::wake() {
   if (!awakening_) return resume({});
   for (const auto& datagram : waiting_datagrams_) awakening_->receive(datagram);
   keep_asking();
+  // The ranks don't wait for their agent to find out.
+  for (std::size_t index = 0; awakening_ && index < sessions_.size(); ++index) {
+    if (!sessions_[index]->halted()) sessions_[index]->library().read();
+  }
 }
 
 void Agent::keep_asking() {

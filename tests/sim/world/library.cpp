@@ -184,7 +184,8 @@ void Library::complete(const wire::CompletionReport& report) {
 }
 
 bool Library::runs() const {
-  return !process_.halted() && process_.agent().state() == Agent::State::running;
+  return !process_.halted() &&
+         (process_.agent().state() == Agent::State::running || process_.agent().is_waking());
 }
 
 void Library::read_in_background() {
