@@ -23,7 +23,7 @@ process still takes connections, and that of a crashed or cut-off machine doesn'
 a suspension of 1.9 s from which one machine wakes 1 s late.
 
 **What the simulation found.** Commands that had waited through a lone pause were no longer dated from before it once the asking had taken 0.1 s, so a leave was late (seed 1841). And a machine that had been lost
-before the pause, and whose clock was behind, ran on unnoticed (`SeatDispute`). Any word from a machine that is lost or unknown now means that the job has run.
+before the pause, and whose clock was behind, ran on unnoticed (`SeatDispute`). Any word from a machine that is lost or unknown now means that the job has run. And the kernel of another job's machine that had been restarted took connections, while its agent ignored pings for its predecessor (seed 110 of `--pairs`). It now answers these.
 
 **What is left.** A job of one machine has nobody to ask, and keeps the old rule, by which its ranks have 0.3 s to wake after their agent. A machine that is paused alone, while the only peer that it watches is
 paused too, can't be told from a suspension, and is one by the contract.

@@ -64,6 +64,7 @@ void Awakening::receive(ByteView datagram) {
       (!is_known || machine->link.state == LinkState::lost)) {
     others_ran_ = wire::job_age_limit;
   }
+  if (!is_known && heartbeat->pong == stamp_) others_ran_ = wire::job_age_limit;
 
   if (is_known && heartbeat->pong == stamp_) {
     const auto witness = std::ranges::find(witnesses_, machine, &Witness::machine);

@@ -97,6 +97,14 @@ void Detector::receive(ByteView datagram) {
   const ByteView failures = datagram.first(failure_bytes);
   datagram = datagram.subspan(failure_bytes);
   const wire::AgentId& own = directory_.self().agent_id;
+  if (heartbeat->sender.job != own.job && heartbeat->wanted != own.incarnation &&
+      (heartbeat->stamp & wire::leaseless_stamp) != 0) {
+    // It has just woken, and would take the start that it knows here for one that is suspended.
+    return heartbeat_writer_.send_with(
+        heartbeat->sender.address,
+        {.sender = own, .wanted = heartbeat->sender.incarnation, .pong = heartbeat->stamp}, {});
+  }
+  if (heartbeat->sender.job != own.job && (heartbeat->pong & wire::leaseless_stamp) != 0) return;
   if (heartbeat->sender.job != own.job && !directory_.is_of_this_post(heartbeat->wanted)) return;
   if (heartbeat->sender.job != own.job &&
       departure_news_.hear_from_stranger(heartbeat->sender, datagram))
