@@ -27,3 +27,6 @@ before the pause, and whose clock was behind, ran on unnoticed (`SeatDispute`). 
 
 **What is left.** A job of one machine has nobody to ask, and keeps the old rule, by which its ranks have 0.3 s to wake after their agent. A machine that is paused alone, while the only peer that it watches is
 paused too, can't be told from a suspension, and is one by the contract.
+
+A review by reading found three gaps, which have no case yet. A witness that ran behind a cut and was then paused counts as never having run, so the waker's error may take 3.5 s instead of 0.5. An agent without descriptors takes a crashed witness for a paused one, with the same effect.
+And one datagram from a lost or restarted machine cancels a true suspension, so that the waker gives up sound peers as it did before. The simulation's check first granted whatever an agent had left out, if any other pause overlapped. It now grants no more than the overlap.

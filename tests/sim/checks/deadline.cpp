@@ -47,23 +47,30 @@ bool had_witness(World& world, const Agent& sleeper, const Agent::Pause& pause) 
   return found;
 }
 
-/// Whether another machine was paused too, then or while the sleeper asked. If not, it was paused
-/// alone, and gets no allowance whatever it has left out.
-bool overlaps_another(World& world, const Agent& sleeper, const Agent::Pause& pause) {
-  return std::ranges::any_of(world.agents, [&](const Agent& other) {
-    return other.site() != sleeper.site() &&
-           std::ranges::any_of(other.pauses(), [&](const Agent::Pause& its) {
-             return its.start <= pause.end + time_to_ask && its.end > pause.start;
-           });
-  });
+/// For how much of that pause, and of the asking after it, some one other machine was paused too.
+/// The sleeper gets no more allowance than that, whatever it has left out.
+Duration time_shared(World& world, const Agent& sleeper, const Agent::Pause& pause) {
+  Duration most{};
+  for (const Agent& other : world.agents) {
+    if (other.site() == sleeper.site()) continue;
+    Duration shared{};
+    for (const Agent::Pause& its : other.pauses()) {
+      const Instant end = std::min(its.end, pause.end + time_to_ask);
+      shared += std::max(end - std::max(its.start, pause.start), Duration{});
+    }
+    most = std::max(most, shared);
+  }
+  return most;
 }
 
 /// Puts `due` off by the suspensions before it, and by the pauses that the agent had no way to know
 /// of.
 Instant without_unknowable_pauses(World& world, const Agent& agent, Instant since, Instant due) {
   for (const Agent::Pause& pause : agent.pauses()) {
-    if (pause.left_out > 0ns && pause.start <= due && overlaps_another(world, agent, pause))
-      due += std::clamp(pause.end + time_to_ask - since, Duration{}, pause.left_out);
+    if (pause.left_out > 0ns && pause.start <= due) {
+      due += std::clamp(pause.end + time_to_ask - since, Duration{},
+                        std::min(pause.left_out, time_shared(world, agent, pause)));
+    }
     if (pause.clock_runs || pause.end <= since || pause.start > due || pause.end > world.now())
       continue;
     if (!had_witness(world, agent, pause)) due += pause.end - std::max(pause.start, since);
