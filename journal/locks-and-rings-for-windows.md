@@ -28,6 +28,9 @@ The origin fills a record in the ring, and the target carries it out from there.
 
 A wrong guess was that two copies on two cores would beat the agent at any length. A put of 5 MB took 4.5 times Open MPI's time that way, and had taken 2.7 in the earlier sweep. So the limit of 256 KB is back.
 
+A get with a request was tried as a record too, for as long as answers came within 50 us. Larkspur's full step through MPI then took 635, 563 and 560 ms, against 598, 541 and 521 before all these changes, in alternating runs on a host that was not quiet.
+That rule was the likeliest cause, and was taken out. The step was not timed again on a host of its own.
+
 ## Figures
 
 These are times over Open MPI's, at 1x8 with a rank on each core of a quiet host, as means of two alternating runs. Where a row has several lengths, it has their geometric mean. The changes were timed together, but each row rests on the one that it names.

@@ -22,9 +22,8 @@ class AccessPolicy {
     if (transfers_left_ > 0) --transfers_left_;
     return transfers_left_ > 0;
   }
-  void note_record(Instant now, std::size_t length = 0, bool has_request = false) {
-    due_at_ = due_at_.value_or(now + (has_request ? patience_with_request : patience)) +
-              static_cast<int>(length) * patience_per_byte;
+  void note_record(Instant now, std::size_t length = 0) {
+    due_at_ = due_at_.value_or(now + patience) + static_cast<int>(length) * patience_per_byte;
   }
   [[nodiscard]] bool awaits_answer() const { return due_at_.has_value(); }
   void note_answer(Instant now) {
@@ -37,9 +36,6 @@ class AccessPolicy {
 
  private:
   static constexpr auto patience = std::chrono::microseconds(200);
-  /// A program that asks for a request may mean to compute meanwhile, and so may its target.
-  /// Records suit that only if both are in fact waiting.
-  static constexpr auto patience_with_request = std::chrono::microseconds(50);
   static constexpr auto patience_per_byte = std::chrono::nanoseconds(1);
   static constexpr int shortest_run = 64;
   static constexpr int longest_run = 4096;

@@ -40,17 +40,18 @@ char* Origin::issue(int target, Record record, Expectation expectation) {
 }
 
 /// A short access stays behind the records before it. A ring also suits a burst, as long as the
-/// target keeps up.
+/// target keeps up. A program that asks for a request means to compute meanwhile, and so probably
+/// does its target.
 bool Origin::prefers_records(Ledger& ledger, const PlainAccess& access) const {
   const std::size_t length = access.bytes.size();
   const bool has_records = ledger.has_records();
   if (length < short_access && (!access.reads || has_records)) return true;
   const Outlet* ring = roster_.outlet_to(access.target);
   const bool is_in_burst = length >= short_access && (has_records || !ledger.transfers.empty());
-  if (length > longest_in_records || (ring != nullptr ? ring->is_stalled : is_in_burst) ||
-      ledger.policy.take_transfer())
+  if (length > longest_in_records || access.request != nullptr ||
+      (ring != nullptr ? ring->is_stalled : is_in_burst) || ledger.policy.take_transfer())
     return false;
-  ledger.policy.note_record(Clock::now(), length, access.request != nullptr);
+  ledger.policy.note_record(Clock::now(), length);
   return true;
 }
 
