@@ -662,6 +662,79 @@ TEST_F(RepeatedLossChecks, SoIsOneWithAnotherCause) {
   EXPECT_THAT(verdict(), HasSubstr("after the news of its origin's end"));
 }
 
+/// The receiver sleeps through the sender's return from a cut. The sender then sends, and a third
+/// machine's eviction makes that fail. A second cut keeps this from the receiver, which wakes.
+class OldReturnChecks : public testing::Test {
+ protected:
+  void SetUp() override {
+    Process& witness = world.rank(2);
+    world.run_for(1s);
+    sender.send(receiver.id(), {.tag = {1}});
+    sender.send(witness.id(), {});
+    world.run_for(1s);
+    Outage& first_cut = world.cut({0}, {1});
+    world.run_for(2s);
+    world.stop(sender);
+    world.run_for(2900ms);
+    Outage& witness_cut = world.cut({1}, {2});
+    world.resume(sender);
+    world.stop(receiver);
+    world.heal(first_cut);
+    ASSERT_TRUE(world.run_until([&] { return sender.reports.size() == 2; }, 1s));
+    catch_up(sender);
+    world.run_for(10ms);
+
+    const Operation& send = sender.send(receiver.id(), {.length = megabyte});
+    world.run_for(10ms);
+    second_cut = &world.cut({0}, {1});
+    ASSERT_TRUE(world.run_until([&] { return !witness.reports.empty(); }, 1500ms));
+    world.heal(witness_cut);
+    ASSERT_TRUE(world.run_until([&] { return send.ended_with(Cause::self_stopped); }, 500ms));
+    world.resume(receiver);
+    world.run_for(10ms);
+    ASSERT_EQ(receiver.reports.size(), 2);
+    catch_up(receiver);
+  }
+
+  bool probe_finds_message() {
+    const Operation& probe =
+        receiver.receive(sender.id(), {.mode = wire::ReceiveMode::peek, .waits = false});
+    world.run_for(10ms);
+    EXPECT_TRUE(probe.done());
+    return probe.succeeded();
+  }
+
+  CheckedWorld world{{.machines = 3}};
+  Process& receiver = world.rank(0);
+  Process& sender = world.rank(1);
+  Outage* second_cut = nullptr;
+};
+
+TEST_F(OldReturnChecks, AMessageIsFencedOnlyByTheReturnFromItsSendersStop) {
+  EXPECT_TRUE(probe_finds_message());
+  world.heal(*second_cut);
+  ASSERT_TRUE(world.run_until([&] { return receiver.reports.size() == 4; }, 2s));
+  catch_up(receiver);
+  catch_up(sender);
+  EXPECT_FALSE(probe_finds_message());
+  EXPECT_EQ(world.verdict(), "");
+}
+
+TEST_F(OldReturnChecks, AReceiveBeforeThatReturnGetsNoBytes) {
+  const Operation& receive = receiver.receive(sender.id(), {.length = megabyte});
+  world.run_for(10ms);
+  world.heal(*second_cut);
+  ASSERT_TRUE(world.run_until([&] { return receive.done(); }, 2s));
+  EXPECT_TRUE(receive.ended_with(Cause::peer_stopped));
+  EXPECT_EQ(world.verdict(), "");
+}
+
+TEST_F(OldReturnChecks, AMatchAfterALaterReturnIsCaught) {
+  receiver.standings[sender.id()].return_published = world.timeline.step();
+  EXPECT_TRUE(probe_finds_message());
+  EXPECT_THAT(world.verdict(), HasSubstr("was delivered after the two resumed"));
+}
+
 TEST(IdealLink, TransfersOverlapOnlyWhileTheIdealScheduleHasThemUnderWay) {
   IdealLink link(1);
   const Instant start;

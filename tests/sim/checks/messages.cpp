@@ -194,9 +194,11 @@ void MessageCheck::check_match(Operation& receive) {
   const bool fenced =
       message.lost_its_peer() && returned_after(message.completed.step) &&
       !(receiver.late_report_made && returned_after(receiver.late_report_made->step));
+  // A return that lay in the ring before the send was posted ends an earlier loss than this stop.
+  const Standing& standing = receiver.standings[report.peer];
   const bool fenced_at_receiver =
-      fate.sender_stopped &&
-      receiver.standings[report.peer].returned_after(sender.incarnation(), *fate.sender_stopped);
+      fate.sender_stopped && standing.return_published >= message.posted.step &&
+      standing.returned_after(sender.incarnation(), *fate.sender_stopped);
   timeline.require(!fenced && !fenced_at_receiver,
                    "promise 4: {} failed, and was delivered after the two resumed", message);
   if (!orphaned) check_incarnation(receive);
