@@ -30,3 +30,5 @@ paused too, can't be told from a suspension, and is one by the contract.
 
 A review by reading found three gaps, which have no case yet. A witness that ran behind a cut and was then paused counts as never having run, so the waker's error may take 3.5 s instead of 0.5. An agent without descriptors takes a crashed witness for a paused one, with the same effect.
 And one datagram from a lost or restarted machine cancels a true suspension, so that the waker gives up sound peers as it did before. The simulation's check first granted whatever an agent had left out, if any other pause overlapped. It now grants no more than the overlap.
+
+That stricter check failed seed 289 of `--pairs` at once. The sleeper's socket had been full, so the pings of a witness that ran for 2.3 s were lost, and the witness was paused when it was asked. An agent whose socket has filled up now leaves nothing out.

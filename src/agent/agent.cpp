@@ -403,7 +403,9 @@ void Agent::advance_clock() {
     suspended_ += std::min(gap, told);
     // The watchdogs' clocks have run on, and the next suspension may come before the next tick.
     sessions_.heartbeat(now_);
-    if (const auto awakening = engine_.wake(engine_time())) wake(*awakening);
+    if (!has_lost_datagrams(network_.backend())) {
+      if (const auto awakening = engine_.wake(engine_time())) wake(*awakening);
+    }
   }
   if (engine_.advance(engine_time())) tick();
   network_.backend().advance(now_);

@@ -1,6 +1,10 @@
 #include "agent/waking.hpp"
 
+#include <linux/sock_diag.h>
 #include <poll.h>
+#include <sys/socket.h>
+
+#include <array>
 
 namespace orrery::agent {
 namespace {
@@ -8,6 +12,16 @@ namespace {
 constexpr Duration look_interval = 5ms;
 
 }  // namespace
+
+bool has_lost_datagrams(net::Backend& backend) {
+  // The kernel drops a datagram that doesn't fit, and charges each for more than its length.
+  constexpr std::uint32_t room_for_one = 4 * kibibyte;
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t length = sizeof(memory);
+  ::getsockopt(backend.datagram_descriptor().get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
+  return memory[SK_MEMINFO_DROPS] > 0 &&
+         memory[SK_MEMINFO_RMEM_ALLOC] + room_for_one > memory[SK_MEMINFO_RCVBUF];
+}
 
 void see_through(core::Awakening& awakening, net::Backend& backend,
                  const wire::NetworkAddress& own_address, Duration behind) {

@@ -109,6 +109,7 @@ void Agent::pause(bool clock_runs) {
 
 void Agent::fill_socket() {
   while (waiting_events_.size() < datagrams_kept) waiting_events_.emplace_back([] {});
+  waiting_datagrams_.resize(datagrams_kept);
 }
 
 void Agent::wake() {
@@ -116,7 +117,8 @@ void Agent::wake() {
   Pause& pause = pauses_.back();
   pause.end = world_.now();
   if (!pause.clock_runs) clock_offset_ -= pause.end - pause.start;
-  awakening_ = engine_->wake(clock());
+  // As the real host does, this takes a full socket for proof that others have run.
+  if (waiting_datagrams_.size() < datagrams_kept) awakening_ = engine_->wake(clock());
   if (!awakening_) return resume({});
   for (const auto& datagram : waiting_datagrams_) awakening_->receive(datagram);
   keep_asking();
