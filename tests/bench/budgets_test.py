@@ -43,7 +43,8 @@ class Budgets(unittest.TestCase):
             self.assertLessEqual(result["receiver_growth_bytes"], 24 * MB + 96 * 144 * 100)
 
     def test_pinning(self):
-        result = bench("pinning --machines 2 --ranks-per-machine 4 --scale 0.05 --steps 1")
+        # At this scale each block is too long for a short cut, which needs no pin.
+        result = bench("pinning --machines 2 --ranks-per-machine 4 --scale 0.07 --steps 1")
         self.assertGreater(result["buffer_bytes"], 2 * result["budget_bytes"])
         self.assertLessEqual(result["pinned_peak_bytes"], result["budget_bytes"])
         self.assertGreater(result["evictions"], 0)

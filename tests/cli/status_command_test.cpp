@@ -60,7 +60,12 @@ TEST(Status, NamesACollectiveAndAllWhoHaveNotEnteredIt) {
 
 void expect_more_work_at_rank_2(const Words& words) {
   const WaitingJob job(words, 4);
-  const Json status = job.status_with(R"({"cause":"more_work","machine":1,"ranks":[2],)");
+  Json status;
+  // The agents take their first measurements at different times.
+  ASSERT_TRUE(eventually([&] {
+    status = job.status_with(R"({"cause":"more_work","machine":1,"ranks":[2],)");
+    return status["ranks"][0].contains("waiting");
+  }));
   EXPECT_GT(status["ranks"][0]["waiting"], status["ranks"][2]["waiting"]);
   EXPECT_THAT(job.status(), HasSubstr("The others wait for rank 2 on machine 1"));
 }
