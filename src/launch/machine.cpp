@@ -1,6 +1,7 @@
 #include "launch/machine.hpp"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/suspension.hpp"
 #include "launch/descendants.hpp"
@@ -240,6 +241,10 @@ void Machine::resume() {
 
 void Machine::on_message(std::optional<Message> message) {
   using enum Message::Kind;
+  // A dying coordinator closes its sockets before the kernel gives its children away.
+  for (const Instant end = Clock::now() + 5s;
+       !message && ::getppid() == coordinator_ && is_ending(coordinator_) && Clock::now() < end;)
+    std::this_thread::sleep_for(1ms);
   clean_up_if_orphaned();
   link_has_ended_ |= !message;
   if (over_ || hub_is_replaced_) return;
