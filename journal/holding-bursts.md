@@ -24,6 +24,29 @@ A held message is in the table of kept sends like any other, so the agent repeat
 
 At first the gain of a long message was counted only when it found the window full. But after that one, the rest of the burst followed it through the agent uncounted, and the balance never turned. 64 messages of 40 KB took 176 us each, against 184 before.
 
+## What it costs a program that overlaps
+
+The short Larkspur step at 3x8 became slower with the changes of this page and of [brief loans](brief-loans.md). One build had a switch for each suspect.
+These are three rounds on a 32-core EPYC virtual machine. The host was noisy in the first two, as the first row shows, and the switches always ran in one order.
+
+| Switched back | Short step, ms | Other CPU in the third, s | 8 B allreduce, us | What the change was for, us |
+|---|---|---|---|---|
+| The commit before them, 39119017 | 16.1, 16.3, 14.4 | 0.034 | 48, 37, 33 | Halos 815, 999, 1,029 |
+| Nothing | 17.1, 18.0, 16.0 | 0.046 | 39, 41, 40 | Halos 257, 124, 84. Reads 283, 255, 193. `MPI_Ssend` 1.7, 1.1, 1.0 |
+| Holding, and long messages count towards a burst's limits | 17.0, 15.5, 14.7 | 0.035 | 39, 37, 27 | |
+| The longer limit of a direct message | 17.8, 16.2, 15.7 | 0.043 | 61, 36, 37 | |
+| Both | 16.0, 15.7, 15.2 | 0.039 | 37, 35, 35 | Halos 271, 240, 198 |
+| How long a wait keeps its core | 18.1, 16.4, 15.7 | 0.043 | 42, 50, 37 | Halos 117, 102, 82 |
+| Brief loans in waits | 18.1, 16.5, 15.7 | 0.044 | 47, 36, 38 | Halos 145, 91, 77 |
+| Both, and the shared word for commands | 17.4, 15.9, 15.7 | 0.044 | 36, 41, 45 | Halos 82, 75 |
+| Loans in tests | 17.6, 15.7, 16.0 | 0.046 | 39, 41, 43 | Reads 792, 703 |
+| All of those in waits and tests | 17.8, 16.0, 15.9 | 0.045 | 30, 37, 34 | |
+| Offers, and the longer waits for a ring | 17.8, 15.5, 15.4 | 0.041 | 40, 33, 36 | `MPI_Ssend` 31, 31 |
+| The account of waits | 17.8, 16.0, 15.7 | 0.043 | 38, 37, 37 | |
+| Everything | 15.5, 14.8, 14.4 | 0.033 | 41, 33, 34 | |
+
+The rules for bursts are the largest part, and offers or ring waits may be another. The allreduce is too noisy here to blame anything.
+
 ## Left
 
 - A synchronous send between machines still takes four turns of the agents, and four to five times Open MPI's time.
