@@ -52,3 +52,6 @@ The rules for bursts are the largest part, and offers or ring waits may be anoth
 - A synchronous send between machines still takes four turns of the agents, and four to five times Open MPI's time.
 - A message is copied into the pool and summed at both ends, so 300 KB stays behind Open MPI's two copies.
 - A receiver keeps 512 KB of unexpected direct messages at most. A burst of long messages that comes before its receives is declined, and repeated through the agents.
+
+A conditional form of the best switch was tried: a pause of 2 ms before a burst cancelled the credit for holding, and without credit long messages counted towards the limits.
+In four alternating runs the short step took 19.1, 16.0, 16.6 and 18.6 ms with it, against 15.4, 14.9, 14.4 and 14.3 for 39119017, and 40 KB in flight at 2x4 lost its gain. So it was dropped, and **the short step stays 10% slower than 39119017's.**
