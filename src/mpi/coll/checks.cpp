@@ -152,6 +152,8 @@ void check_collectives(MPI_Comm comm, coll::Module& module) {
         ORRERY_FORMS(scatterv), ORRERY_FORMS(neighbor_allgather), ORRERY_FORMS(neighbor_allgatherv),
         ORRERY_FORMS(neighbor_alltoall), ORRERY_FORMS(neighbor_alltoallv),
         ORRERY_FORMS(neighbor_alltoallw)>(*comm->c_coll);
+  // Another thread's progress may run this, and Open MPI orders that where no sanitizer sees it.
+  module.entries.fetch_add(0, std::memory_order_release);
 }
 
 }  // namespace orrery::mpi

@@ -1,6 +1,7 @@
 // The locks in a window's header, with threads in place of neighbours.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <thread>
 #include <vector>
 
@@ -14,6 +15,8 @@ struct WindowHeader : testing::Test {
   static constexpr int places = 4;
 
   WindowHeader() {
+    // The ports and claims lie in the padding of the later elements too.
+    std::ranges::fill(std::as_writable_bytes(std::span{memory}), std::byte{});
     header.places = places;
     for (Port& port : header.ports()) port.gate.open();
   }
