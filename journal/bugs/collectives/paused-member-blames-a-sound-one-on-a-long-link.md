@@ -22,6 +22,9 @@ The wait ends with the deadline: 0.4 s after waking, or 4.4 s after the last cha
 
 **What no fix can do.** An error may be due half a second after waking, and only an echo tells a deaf machine from a sound one. So with a round trip of over 0.4 s, a sound member [can still be named](paused-member-blames-a-sound-one-on-a-very-long-link.md).
 
+**Open again.** On a host whose hypervisor took 10 to 30% of the time, the case failed in six of six runs, with 2 to 6 wrong names among 7 to 15 broken groups. 39119017 failed there too, with 5 of 11. It was not traced, nor run on that host at rest.
+The 200 ms are the likely cause, as the deadline would mostly allow more.
+
 **Cost.** After such a pause, the error for a machine that is really gone comes up to a round trip later.
 
 **Test.** The case, `Losses.APauseIsBlamedAndNotASoundMachineBehindALongLink` and `Losses.TheTimeToAnswerOnALongLinkKeepsToTheDeadline`.

@@ -8,7 +8,7 @@ machines=${MACHINES:-250}
 "$orrery" run --machines $machines --ranks-per-machine 2 -- "$work/ranks" "$work/enough" < /dev/null > "$work/job" 2>&1 &
 launcher=$!
 ready() { [ "$(grep -c '^ready' "$work/job" 2> /dev/null)" = $((2 * machines)) ]; }
-for _ in {1..200}; do ready && break; sleep 0.1; done
+for _ in {1..1200}; do ready && break; sleep 0.1; done
 ready || cannot "the job did not start"
 [ -n "${CONTROL:-}" ] || kill -TSTP $launcher
 sleep "${PAUSE:-1}"
