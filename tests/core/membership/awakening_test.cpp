@@ -26,18 +26,20 @@ TEST(Awakening, AMachineThatIsPausedAloneLeavesNothingOut) {
   enum class Other : std::uint8_t { runs, is_cut_off, loses_power, loses_agent };
   for (const Other other :
        {Other::runs, Other::is_cut_off, Other::loses_power, Other::loses_agent}) {
-    Simulated world({.machines = 2});
-    world.talk(world.rank(0), world.rank(1));
-    const Operation& receive = world.rank(0).receive(world.rank(1).id(), {});
-    world.run_for(1s);
-    world.pause(0);
-    world.agent(0).fill_socket();
-    if (other == Other::is_cut_off) world.cut({0});
-    if (other >= Other::loses_power) world.crash(1, other == Other::loses_agent);
-    world.run_for(10s);
-    world.wake(world.agent(0));
-    EXPECT_EQ(world.outcome(receive, 500ms), Cause::peer_unreachable);
-    EXPECT_EQ(left_out_by(world, 0), 0ns);
+    for (const bool is_full : {false, true}) {
+      Simulated world({.machines = 2});
+      world.talk(world.rank(0), world.rank(1));
+      const Operation& receive = world.rank(0).receive(world.rank(1).id(), {});
+      world.run_for(1s);
+      world.pause(0);
+      if (is_full) world.agent(0).fill_socket();
+      if (other == Other::is_cut_off) world.cut({0});
+      if (other >= Other::loses_power) world.crash(1, other == Other::loses_agent);
+      world.run_for(10s);
+      world.wake(world.agent(0));
+      EXPECT_EQ(world.outcome(receive, 500ms), Cause::peer_unreachable);
+      EXPECT_EQ(left_out_by(world, 0), 0ns);
+    }
   }
 }
 

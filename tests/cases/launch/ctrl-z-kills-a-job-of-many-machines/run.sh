@@ -8,8 +8,9 @@ machines=${MACHINES:-250}
 "$orrery" run --machines $machines --ranks-per-machine 2 -- "$work/ranks" "$work/enough" < /dev/null > "$work/job" 2>&1 &
 launcher=$!
 ready() { [ "$(grep -c '^ready' "$work/job" 2> /dev/null)" = $((2 * machines)) ]; }
-for _ in {1..1200}; do ready && break; sleep 0.1; done
-ready || cannot "the job did not start"
+for _ in {1..1200}; do ready && break; kill -0 $launcher 2> /dev/null || break; sleep 0.1; done
+lost=$(grep -m 1 -E 'exited with status 1;|is gone|killed by' "$work/job") && broken "a barrier failed as the job started, with no fault: $lost"
+ready || cannot "the job did not start: $(grep -v '^ready' "$work/job" | head -n 3)"
 [ -n "${CONTROL:-}" ] || kill -TSTP $launcher
 sleep "${PAUSE:-1}"
 [ -n "${CONTROL:-}" ] || kill -CONT $launcher
