@@ -28,7 +28,15 @@ Only the chosen ones were built. The others were argued.
 
 ## What it gains
 
-FIGURES
+One machine of four freezes for 7 s and returns. The figures are the returning agent's processor time, with about 7 s of its idle ticks. The new ones are of one run on four cores of an overloaded host, and the old ones of eight quiet cores.
+
+| Ranks on a machine | Before, ms | With runs, ms |
+|---:|---:|---:|
+| 128 | 247 | 308 |
+| 368 | 1,535 | 391 |
+| 700 | 8,068 | The job did not start on that host. |
+
+The crowded machine's slowest exchange was 71 and 86 ms amid the losses, and 29 and 181 ms amid the returns, on the same host. Its bound is 50, so that case stays open.
 
 With runs forced to a length of one, the new records and `join` printed exactly what the old code did for 150 seeds of each of six kinds of fault.
 With runs, 12,200 further seeds of nine kinds failed only where the old code fails: 52 of 1,000 with `--leavers --holdups`, against 47, all for open bugs of slow memory.
@@ -38,5 +46,5 @@ With runs, 12,200 further seeds of nine kinds failed only where the old code fai
 - **It was to leave less code, and adds about 700 lines.** The flags of a Member turned out to be facts that don't imply each other, so they have moved into one function, and none has gone.
 - **It was to close open bugs about leavers, and closes none.** Those are conflicts between promises, or need the library to count unread errors. None is a matter of order.
 - **Runs in the agent alone were not enough.** `PeerLog` still took three tree nodes for each event, and 80 ranks did that on three cores at once.
-- **Still by pairs:** a machine's own endpoints, ranks that die or leave one by one, slots that have been used again, and any endpoint with a stuck store. A return that is neglected for 3 s costs one notice for each pair.
+- **Still by pairs:** a machine's own endpoints, ranks that die, leave or attach to a new agent one by one, slots that have been used again, and any endpoint with a stuck store. A return that is neglected for 3 s costs one notice for each pair.
 - **The ledger and a rejoin's `move_in`** still write Members without `join`, and the simulation still has a model of the library instead of `rank::Session`.
