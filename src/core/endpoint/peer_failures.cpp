@@ -2,7 +2,6 @@
 
 #include "core/endpoint/lasting_loss.hpp"
 #include "core/membership/absence.hpp"
-#include "wire/leavers_mark.hpp"
 
 namespace orrery::core {
 namespace {
@@ -211,13 +210,10 @@ bool PeerFailures::receive_inherited_leave(Machine& machine, wire::MemberFrame f
   if (member.state == MemberState::unknown || wire::is_later(member.incarnation, first))
     return true;
   // A machine that has had a link, and yet missed the leave, has dropped the leaver's messages.
-  // And a leave counts only for the start that made it, or for the one that stands in for that.
   if (member.state != MemberState::left) {
-    const bool has_left = !member.vouched && (member.incarnation == first ||
-                                              wire::is_marked_leaver(frame, member.incarnation));
     update(machine, frame.slot,
-           has_left ? Member{member.incarnation, member.life, MemberState::left}
-                    : Member{first, {}, MemberState::dead});
+           member.vouched ? Member{first, {}, MemberState::dead}
+                          : Member{member.incarnation, member.life, MemberState::left});
   }
   // The new agent may not know of a restart that was announced to its predecessor.
   if (member.state == MemberState::left && frame.successor_due != 0)

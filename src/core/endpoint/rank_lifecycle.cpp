@@ -1,7 +1,5 @@
 #include "core/endpoint/rank_lifecycle.hpp"
 
-#include "wire/leavers_mark.hpp"
-
 namespace orrery::core {
 
 using wire::MemberState;
@@ -20,10 +18,8 @@ FailureList::Entry failure_of(const SlotState& seat, MemberState state, Instant 
 }
 
 wire::MemberFrame as_told(const SlotState& seat, wire::MemberFrame frame) {
-  if (seat.left_under_predecessor && frame.generation == wire::first_of_tenure(frame.generation)) {
+  if (seat.left_under_predecessor && frame.generation == wire::first_of_tenure(frame.generation))
     frame.state = MemberState::left_under_predecessor;
-    wire::mark_leaver(frame, *seat.former);
-  }
   return frame;
 }
 
@@ -149,8 +145,6 @@ tl::expected<Endpoint*, wire::AttachRefusal> RankLifecycle::seat(wire::Slot slot
       return tl::unexpected(AttachRefusal::too_many_endpoints);
     if (seat.member.state == MemberState::left) remember_leaver(seat);
     endpoints_.fill(seat);
-    if (auto failed = failed_collectives_.extract(slot))
-      std::tie(seat.endpoint->closed, seat.endpoint->broken_groups) = std::move(failed.mapped());
     ++seat.member.generation;
     ++seat.member.life.value;
   }
@@ -524,8 +518,6 @@ void RankLifecycle::depart(Endpoint& endpoint, MemberState state, Cause cause) {
   abort_transfers(endpoint, cause);
   holders_.receiver.note_departure(endpoint);
   holders_.regions.withdraw_all(endpoint);
-  if (directory_.is_rank(endpoint.id))
-    failed_collectives_[endpoint.id.slot] = {endpoint.closed, endpoint.broken_groups};
   departing_.push_back(endpoints_.vacate(seat));
 }
 

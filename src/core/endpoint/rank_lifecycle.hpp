@@ -123,9 +123,6 @@ class RankLifecycle {
   std::size_t next_to_reuse_ = 0;
   std::uint16_t latest_tenure_ = 0;  ///< The first generation of the last that has begun.
   bool liveness_changed_ = false;
-  /// For a rank's successor, as every member that knew of them may be replaced. Its matcher is not
-  /// told, so they only answer the sends and questions of members.
-  std::map<wire::Slot, std::pair<wire::ClosedContexts, wire::BrokenGroups>> failed_collectives_;
 };
 
 }  // namespace orrery::core
