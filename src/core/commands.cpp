@@ -288,6 +288,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::BreakGroupsCommand& command
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::AcknowledgeCommand& command) {
+  if (command.peer.slot.value + command.further >= wire::slot_limit) return command.further == 0;
   quarantines_.acknowledge(endpoint, command);
   return true;
 }

@@ -209,10 +209,11 @@ struct BreakGroupsCommand {
   std::uint64_t contexts = 0;
 };
 
+/// An EchoNotice answers it.
 struct AcknowledgeCommand {
   CommandKind kind = CommandKind::acknowledge;
   std::uint8_t give_up = 0;
-  std::uint16_t unused = 0;
+  std::uint16_t further = 0;  ///< See `peers_of`.
   PeerId peer;
   std::uint32_t serial = 0;  ///< From the PeerReport.
 };

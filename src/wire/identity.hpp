@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/bytes.hpp"
+#include "base/runs.hpp"
 #include "base/shared_settings.hpp"
 #include "base/time.hpp"
 #include "orrery/types.hpp"
@@ -30,6 +31,13 @@ using Slot = Strong<struct SlotKind, std::uint16_t>;
 inline constexpr std::size_t slot_limit = 0xffff;
 inline constexpr Slot no_slot{0xffff};
 
+constexpr Slot operator+(Slot slot, int distance) {
+  return {static_cast<std::uint16_t>(slot.value + distance)};
+}
+constexpr int operator-(Slot slot, Slot other) {
+  return slot.value - other.value;
+}
+
 /// An endpoint as one agent and its ranks know it, whatever its incarnation.
 struct PeerId {
   MachineId machine;
@@ -42,8 +50,27 @@ struct PeerId {
     return {{static_cast<std::uint16_t>(packed >> 16)}, {static_cast<std::uint16_t>(packed)}};
   }
   friend constexpr auto operator<=>(PeerId, PeerId) = default;
+  friend constexpr PeerId operator+(PeerId peer, int slots) {
+    return unpack(peer.packed() + slots);
+  }
+  friend constexpr int operator-(PeerId peer, PeerId other) { return peer.slot - other.slot; }
 };
 inline constexpr PeerId any_peer{{0xffff}, no_slot};
+
+/// Peers in consecutive slots of one machine.
+using PeerRange = Range<PeerId>;
+
+/// A record that speaks of a peer may say that the same goes for the ranks in `further` slots.
+template <typename Record>
+constexpr PeerRange peers_of(const Record& record) {
+  return {record.peer, record.peer + record.further};
+}
+constexpr std::uint16_t further_in(PeerRange peers) {
+  return peers.last - peers.first;
+}
+constexpr PeerRange peers_on(MachineId machine) {
+  return {{machine, {}}, {machine, no_slot + -1}};
+}
 
 /// An IPv6 or IPv4-mapped address, and a port number that is the same for TCP and UDP.
 struct NetworkAddress {

@@ -8,6 +8,7 @@
 
 #include <atomic>
 
+#include "wire/blame.hpp"
 #include "wire/collection_mark.hpp"
 #include "wire/direct_protocol.hpp"
 #include "wire/frames.hpp"
@@ -171,6 +172,10 @@ struct StandingNotice {
   /// has asked with `WatchCommand::is_in_vain`, and never to a receive whose message is held back.
   std::uint8_t is_done_sending = 0;
   std::uint8_t unused = 0;
+  /// See `peers_of`. Several peers are in quarantine, or else in good standing.
+  std::uint16_t further = 0;
+
+  friend bool operator==(const StandingNotice&, const StandingNotice&) = default;
 };
 
 enum class Discarded : std::uint8_t {
@@ -189,6 +194,8 @@ struct DiscardNotice {
   PeerId peer;
   SequenceNumber first;
   SequenceNumber last{UINT64_MAX};
+  std::uint16_t further = 0;  ///< See `peers_of`.
+  std::array<std::uint8_t, 6> unused_too{};
 };
 
 /// The peer has left, and its name is about to pass to a successor. Its messages become orphans:
@@ -204,10 +211,17 @@ struct OrphanNotice {
 struct InterruptionNotice {
   ReportKind kind = ReportKind::interruption;
   std::uint8_t by_leave = 0;  ///< If so, its orphans count instead, wherever they are.
-  std::uint16_t unused = 0;
+  std::uint16_t further = 0;  ///< See `peers_of`.
   PeerId peer;
   SequenceNumber last;
-  std::uint64_t blame = 0;
+  std::uint64_t job = 0;          ///< The peer's.
+  MachineId machine;              ///< Its number in that job.
+  std::uint16_t own_absence = 0;  ///< As in a PeerReport.
+  Digest witness;
+
+  [[nodiscard]] constexpr Blame blame() const {
+    return {own_absence != 0 ? witness : digest_of(job, {machine, peer.slot}), witness};
+  }
 };
 
 /// Another endpoint has closed a private context here. See AccessMode::close_context.
@@ -242,12 +256,13 @@ struct SearchNotice {
   std::uint64_t covers = 0;
 };
 
-/// Answers an EchoCommand.
+/// Answers an EchoCommand or an AcknowledgeCommand.
 struct EchoNotice {
   ReportKind kind = ReportKind::echo;
   std::uint8_t at_tick = 0;
   std::uint8_t at_cap = 0;  ///< Senders are held back, and there is no room for their envelopes.
-  std::array<std::uint8_t, 5> unused{};
+  std::array<std::uint8_t, 3> unused{};
+  std::uint16_t further = 0;  ///< That of the AcknowledgeCommand, which counts as so many more.
   std::uint64_t envelopes_freed = 0;  ///< The count that this judgement rests on.
 };
 

@@ -67,9 +67,19 @@ struct PeerReport {
   std::uint8_t black_hole = 0;  ///< Not 0 if it is unreachable because large packets are dropped.
   PeerId peer;
   std::uint32_t serial = 0;
-  std::uint16_t own_absence = 0;  ///< Not 0 if this endpoint's own stop or pause caused the loss.
-  std::uint16_t never_heard = 0;  ///< As in a PeerEvent.
+  std::uint8_t own_absence = 0;  ///< Not 0 if this endpoint's own stop or pause caused the loss.
+  std::uint8_t never_heard = 0;  ///< As in a PeerEvent.
+  std::uint16_t further = 0;     ///< See `peers_of`. They share the serial.
   Incarnation incarnation;
+
+  /// What it says of one of its peers.
+  [[nodiscard]] constexpr PeerReport of(PeerId one) const {
+    PeerReport single = *this;
+    single.peer = one;
+    single.further = 0;
+    single.incarnation = in_other_slot(incarnation, one - peer);
+    return single;
+  }
 };
 
 }  // namespace orrery::wire

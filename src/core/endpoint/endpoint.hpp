@@ -9,11 +9,11 @@
 #include <ranges>
 #include <set>
 
-#include "base/cursor_map.hpp"
 #include "core/copy_queue.hpp"
 #include "core/endpoint/last_words.hpp"
 #include "core/endpoint/leave_deadline.hpp"
 #include "core/endpoint/matcher_link.hpp"
+#include "core/endpoint/peer_record.hpp"
 #include "core/endpoint/withheld_reports.hpp"
 #include "core/match/context_members.hpp"
 #include "core/match/stamp.hpp"
@@ -38,57 +38,6 @@ struct RequestRecord {
   PoolIndex index = no_index;
   Context context;
   Stamp posted;
-};
-
-/// A peer that this endpoint has been told is lost. While there is one, nothing from the peer
-/// matches and nothing goes to it, so no loss can pass unnoticed. It ends when the application
-/// acknowledges the peer's return.
-struct Quarantine {
-  /// A leaver's successor comes without a loss, and the loss of a peer that is in no group fails no
-  /// operation. So nothing has made the application look at its events. One that does so anyway
-  /// gets this long, and then sees no wildcard fail.
-  static constexpr std::uint32_t ticks_to_acknowledge = 3s / tick_interval;
-
-  Cause cause{};
-  Incarnation incarnation;
-  std::uint32_t lost_serial = 0;  ///< 0 for the successor of a peer that left, which was no loss.
-  std::uint32_t earlier_lost_serial = 0;  ///< Of the last loss that was told before that one.
-  std::uint32_t returned_serial = 0;      ///< 0 until it has.
-  bool acknowledged = false;              ///< The loss.
-  bool own_absence = false;               ///< The loss came of this endpoint's stop or pause.
-  bool returned_as_stranger =
-      false;  ///< So the provider resumes, even if it enrols the peer first.
-  /// Messages past this were sent after the return, so giving up on the loss leaves them alone.
-  wire::SequenceNumber returned_at{UINT64_MAX};
-  bool follows_failure = false;  ///< It is the successor of a peer that left, and then failed.
-  /// The application does not take the peer for lost, though a successor has yet to be reported.
-  bool loss_would_be_news = false;
-  std::uint32_t ticks_unacknowledged = 0;  ///< Counted only for a return that may be neglected.
-  /// The latest that an address has named under the peer's present agent.
-  std::optional<Incarnation> successor;
-
-  [[nodiscard]] bool may_be_neglected(bool is_rank) const {
-    if (lost_serial == 0) return follows_failure;
-    return !is_rank && returned_serial != 0 && !acknowledged;
-  }
-  [[nodiscard]] bool is_neglected() const {
-    return (lost_serial == 0 || !acknowledged) && ticks_unacknowledged >= ticks_to_acknowledge;
-  }
-  /// Whether that address is still ahead of the stream. A leaver's messages must stay receivable.
-  [[nodiscard]] bool awaits_successor_of(const Member& member) const {
-    return successor && member.state != wire::MemberState::left &&
-           wire::is_later(*successor, member.incarnation);
-  }
-};
-
-/// A peer for which an endpoint has been given `peer_left` amid its leave. That promises that its
-/// messages stay, so the endpoint must not hear that it was lost until it has taken them.
-struct KnownLeaver {
-  Incarnation incarnation;
-  bool is_drained = false;
-  /// Its machine was holding messages back, of which no envelope here would tell if they were lost.
-  bool was_held_back = false;
-  Cause untold_loss = Cause::none;
 };
 
 struct Endpoint {
@@ -135,15 +84,11 @@ struct Endpoint {
     return closed.find(context);
   }
 
-  [[nodiscard]] bool knows_as_leaver(wire::PeerId peer, const Member& member) const {
-    const auto found = known_leavers.find(peer);
-    return found != known_leavers.end() && found->second.incarnation == member.incarnation;
-  }
-
-  Quarantine* quarantine(wire::PeerId peer) {
-    if (quarantined.empty()) return nullptr;
-    const auto found = quarantined.find(peer);
-    return found != quarantined.end() ? &found->second : nullptr;
+  /// Null unless there is one. It lasts until a record changes.
+  [[nodiscard]] const Quarantine* quarantine(wire::PeerId peer) const {
+    if (peers.quarantined() == 0) return nullptr;
+    const std::optional<Quarantine>& found = peers[peer].quarantine;
+    return found ? &*found : nullptr;
   }
 
   wire::PeerId id;
@@ -188,27 +133,15 @@ struct Endpoint {
   std::map<wire::MachineId, Hold> holds;
   wire::MachineId last_offered;  ///< Of those.
 
-  CursorMap<wire::PeerId, Quarantine> quarantined;
-  /// The starts under which it has been given peers' addresses, before those were met.
-  std::map<wire::PeerId, wire::AgentId> later_starts;
-  /// The latest incarnation of each peer that an address has named before the stream did. Accesses
-  /// of earlier ones are refused, whether or not the peer counts as lost.
-  std::map<wire::PeerId, Incarnation> named_successors;
+  PeerRecords peers;
   /// For each machine of another job that has rejoined, by that job and its number there: the
   /// latest seat that an address has named. Each seat has names of its own here, so only this links
   /// them.
   std::map<std::pair<std::uint64_t, wire::MachineId>, Duration> named_seats;
-  std::size_t unacknowledged_losses = 0;
-  /// Those that had left when it attached to a new agent, so that their messages went with the old
-  /// one. No event tells of them, so they count as lost until it has acknowledged its own loss.
-  std::set<wire::PeerId> bygone_leavers;
-  std::map<wire::PeerId, KnownLeaver> known_leavers;
-  /// The peers that have sent it a message, as far as those are no ranks.
-  std::set<wire::PeerId> heard_from;
   /// The names of the peers that are no ranks, and of which it or its library keeps anything.
   std::set<wire::PeerId> acquaintances;
   std::size_t acquaintances_kept = 0;  ///< By the Sweeper's last look.
-  /// False unless one among `quarantined` has returned, and the application may have had no error.
+  /// False unless a peer in quarantine has returned, and the application may have had no error.
   bool may_neglect_return = false;
   std::uint32_t last_serial = 0;
 };

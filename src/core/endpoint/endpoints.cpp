@@ -129,8 +129,8 @@ bool Endpoints::is_news(Endpoint& endpoint, const wire::CompletionReport& report
     return member == nullptr || member->state != wire::MemberState::present ||
            member->lost != Cause::none;
   }
-  return loss->cause != cause ||
-         (report.incarnation != Incarnation{} && report.incarnation != loss->incarnation);
+  return loss->cause != cause || (report.incarnation != Incarnation{} &&
+                                  report.incarnation != loss->incarnation_of(report.peer));
 }
 
 }  // namespace orrery::core

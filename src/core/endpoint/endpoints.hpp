@@ -117,6 +117,37 @@ class Endpoints final : CopyClient {
     if (!directory_.is_rank(peer)) endpoint.acquaintances.insert(name_of(peer));
   }
 
+  /// Visits the peers in runs that no rule tells apart, so that the first of each can stand for
+  /// all of it. A visit may change the records of its own run.
+  template <typename Visit>
+  void for_each_run(Endpoint& endpoint, wire::PeerRange peers, Visit visit) {
+    while (peers.first <= peers.last) {
+      wire::PeerRange run = directory_.alike_from(endpoint.peers.start_of(peers));
+      // What waits for a store, or for a direct connection's fence, does so for one peer.
+      if (run.size() > 1 &&
+          (endpoint.has_late_store() || !endpoint.withheld.empty() ||
+           !endpoint.untold_of_return.empty() || direct_->connects(endpoint, run))) {
+        run = run.first;
+      }
+      peers.first = run.last + 1;
+      visit(run);
+    }
+  }
+  /// The same for those that are in quarantine.
+  template <typename Visit>
+  void for_each_quarantined(Endpoint& endpoint, wire::PeerRange peers, Visit visit) {
+    while (peers.first <= peers.last && endpoint.peers.quarantined() > 0) {
+      const wire::PeerRange part = endpoint.peers.start_of(peers);
+      peers.first = part.last + 1;
+      if (endpoint.quarantine(part.first) != nullptr) for_each_run(endpoint, part, visit);
+    }
+  }
+  template <typename Visit>
+  void for_each_quarantined(Endpoint& endpoint, Visit visit) {
+    for (const wire::PeerRange peers : endpoint.peers.where(&PeerRecord::quarantine))
+      for_each_run(endpoint, peers, visit);
+  }
+
   /// Why `endpoint` can't start anything with `peer` now, if there is a reason.
   Cause obstacle(Endpoint& endpoint, wire::PeerId peer) {
     if (const Quarantine* quarantine = endpoint.quarantine(peer)) {
@@ -136,7 +167,7 @@ class Endpoints final : CopyClient {
   static Cause cause_for_leaver(Endpoint& endpoint, wire::PeerId peer) {
     const Quarantine* own = endpoint.quarantine(endpoint.id);
     const bool untold = own != nullptr && own->cause == Cause::agent_lost && !own->acknowledged;
-    return untold || endpoint.bygone_leavers.contains(peer) ? Cause::agent_lost : Cause::peer_left;
+    return untold || endpoint.peers[peer].is_bygone_leaver ? Cause::agent_lost : Cause::peer_left;
   }
 
   /// False if the rank may not use that number.

@@ -15,8 +15,7 @@ inline bool is_providers_member(const Endpoint& endpoint, wire::PeerId peer) {
 /// The provider doesn't resume with a peer that it has heard from either, and may yet insert it.
 inline bool is_known_to_provider(const Endpoint& endpoint, wire::PeerId peer) {
   return is_providers_member(endpoint, peer) ||
-         (endpoint.members.contains(wire::fabric_tagged_context) &&
-          endpoint.heard_from.contains(peer));
+         (endpoint.members.contains(wire::fabric_tagged_context) && endpoint.peers[peer].was_heard);
 }
 
 /// Whether the peer is back, and the endpoint will never acknowledge that.

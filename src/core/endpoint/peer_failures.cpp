@@ -1,30 +1,9 @@
 #include "core/endpoint/peer_failures.hpp"
 
-#include "core/endpoint/lasting_loss.hpp"
-#include "core/membership/absence.hpp"
-
 namespace orrery::core {
-namespace {
 
 using wire::MemberState;
-
-void note_last_leaver(Machine& machine, wire::Slot slot, std::uint16_t generation) {
-  Member& member = machine.make_member(slot);
-  const Incarnation leaver = wire::incarnation_of(machine.agent_id, slot, generation);
-  if (member.state == MemberState::left &&
-      !wire::is_later(member.last_leaver.value_or(member.incarnation), leaver)) {
-    member.last_leaver = leaver;
-  }
-}
-
-/// A roster may have been written before its agent heard of the eviction. That agent will yet tell
-/// of the end of this life.
-bool predates_eviction(const Member& member, const Member& news) {
-  return member.evicted && news.state == MemberState::present &&
-         news.incarnation == member.incarnation && news.life == member.life;
-}
-
-}  // namespace
+using wire::PeerRange;
 
 PeerFailures::PeerFailures(Environment& environment, Directory& directory, Endpoints& endpoints,
                            Standings& standings, Quarantines& quarantines,
@@ -44,64 +23,22 @@ PeerFailures::PeerFailures(Environment& environment, Directory& directory, Endpo
 bool PeerFailures::receive(Machine& machine, const wire::MemberFrame& frame) {
   const std::size_t last = frame.slot.value + frame.slots_alike;
   if (frame.slots_alike > wire::slots_alike_limit || last >= wire::slot_limit) return false;
-  for (wire::MemberFrame single = frame; single.slot.value <= last; ++single.slot.value) {
-    if (!receive_for_slot(machine, single)) return false;
+  if (frame.state == MemberState::unknown || frame.state > MemberState::done_sending) return false;
+  PeerRange rest{{machine.id, frame.slot}, {machine.id, frame.slot + frame.slots_alike}};
+  while (rest.first <= rest.last) {
+    if (!begin_tenure(machine, rest.first.slot, frame.generation)) return false;
+    machine.make_member(rest.first.slot);
+    const PeerRange peers =
+        frame.state == MemberState::present ? directory_.alike_from(rest) : rest.first;
+    learn(peers, frame);
+    rest.first = peers.last + 1;
   }
   return true;
 }
 
-bool PeerFailures::receive_for_slot(Machine& machine, const wire::MemberFrame& frame) {
-  if (!begin_tenure(machine, frame.slot, frame.generation)) return false;
-  if (frame.state == MemberState::left_earlier) return receive_earlier_leave(machine, frame);
-  if (frame.state == MemberState::left_under_predecessor)
-    return receive_inherited_leave(machine, frame);
-  if (frame.state == MemberState::done_sending) {
-    note_last_send(machine, frame);
-    return true;
-  }
-  if (cause_of(frame.state) == Cause::bad_rank) return false;
-  mourn_skipped_successor(machine, frame.slot, frame.generation);
-  update(machine, frame.slot,
-         {.incarnation = wire::incarnation_of(machine.agent_id, frame.slot, frame.generation),
-          .life = frame.life,
-          .state = frame.state,
-          .successor_due = frame.state == MemberState::left && frame.successor_due != 0});
-  if (Member& member = machine.members[frame.slot]; member.state == MemberState::left)
-    member.failed_for_good |= frame.failed_for_good != 0;
-  if (frame.state == MemberState::left) note_last_leaver(machine, frame.slot, frame.generation);
-  return true;
-}
-
-void PeerFailures::note_last_send(Machine& machine, const wire::MemberFrame& frame) {
-  Member& member = machine.make_member(frame.slot);
-  if (member.incarnation != wire::incarnation_of(machine.agent_id, frame.slot, frame.generation))
-    return;
-  member.is_done_sending = true;
-  endpoints_.for_each([&](Endpoint& endpoint) {
-    standings_.update(endpoint, {machine.id, frame.slot});
-  });
-}
-
-/// A roster names every start that has left. So one that it skips after a leaver has died.
-void PeerFailures::mourn_skipped_successor(Machine& machine, wire::Slot slot,
-                                           std::uint16_t generation) {
-  const Member& member = machine.make_member(slot);
-  if (member.state != MemberState::left || !directory_.is_rank({machine.id, slot})) return;
-  const Incarnation last = member.last_leaver.value_or(member.incarnation);
-  const Incarnation next = wire::is_start_under(machine.agent_id, last)
-                               ? wire::successor_of(last)
-                               : wire::incarnation_of(machine.agent_id, slot, 0);
-  if (wire::is_later(wire::incarnation_of(machine.agent_id, slot, generation), next))
-    update(machine, slot, {next, member.life, MemberState::dead});
-}
-
-/// The death of any other member than a leaver is told by the loss of the agent that it was under.
 bool PeerFailures::receive(Machine& machine, const wire::DeathNoticeFrame& frame) {
-  // The ranks of another job are no ranks here.
-  if (!directory_.is_rank({machine.id, frame.slot})) return true;
-  const Member& member = machine.make_member(frame.slot);
-  if (member.state == MemberState::left && member.seniority < frame.seniority)
-    update(machine, frame.slot, {frame.incarnation, member.life, MemberState::dead});
+  const wire::PeerId peer{machine.id, frame.slot};
+  if (directory_.find(peer) != nullptr) learn(peer, frame);
   return true;
 }
 
@@ -116,197 +53,172 @@ std::optional<std::uint64_t> PeerFailures::last_word_of(wire::PeerId peer, Conte
   return member != nullptr ? last_words_.find(peer, member->incarnation, context) : std::nullopt;
 }
 
-void PeerFailures::update(Machine& machine, wire::Slot slot, Member now) {
-  if (now.state == MemberState::left)
-    now.seniority = wire::seniority_of(machine.agent_id, now.incarnation);
-  const wire::PeerId peer{machine.id, slot};
-  Member& member = machine.make_member(slot);
-  const bool was_known = member.state != MemberState::unknown;
-  // The start on record speaks of a predecessor of the endpoint that was foretold.
-  if (member.foretold) miss_foretold(peer);
-  if (!was_known || member.foretold) member = {now.incarnation, now.life, MemberState::present};
-  // Each roster repeats the leave of a predecessor, which may be old news. And an address can be
-  // newer than all that the stream has told so far.
-  member.stream_is_behind = wire::is_later(member.incarnation, now.incarnation);
-  if (member.stream_is_behind) return;
-  if (member.state == MemberState::left && now.state == MemberState::left)
-    return expect_successor(peer, now.successor_due);
-  ledger_.note_member(machine, slot, now);
-  if (predates_eviction(member, now)) {
-    member.vouched = true;
-    return;
-  }
-  // An address doesn't tell the life, and nothing goes out on that guess before the first roster.
-  if (!member.vouched && machine.link.state == LinkState::opening && !directory_.is_rank(peer) &&
-      !member.watched_by_news)
-    member.life = now.life;
-  if (member.state == MemberState::left) succeed_leaver(peer, now);
+Joined PeerFailures::join_with(wire::PeerId peer, const Fact& fact) {
+  Machine& machine = directory_[peer.machine];
+  return join(machine.make_member(peer.slot), fact,
+              {.agent = machine.agent_id,
+               .slot = peer.slot,
+               .is_rank = directory_.is_rank(peer),
+               .link_is_opening = machine.link.state == LinkState::opening,
+               .link_is_lost = machine.link.state == LinkState::lost});
+}
 
-  // A death or stop may be over by the time that it is heard of. It counts all the same.
-  const bool succeeded = now.incarnation != member.incarnation;
-  const bool away = now.state == MemberState::stopped || now.state == MemberState::dead;
-  const Cause cause =
-      succeeded || now.state == MemberState::dead ? Cause::peer_died : Cause::peer_stopped;
-  // One that was forsaken may have gone on sending until its agent heard of that.
-  const bool forsaken = member.state == MemberState::present &&
-                        (member.lost == Cause::peer_stopped || member.lost == Cause::peer_died);
-  const bool lost_anew = member.lost == Cause::none || succeeded || forsaken;
-  if (lost_anew && (away || succeeded || now.life != member.life)) lose(peer, cause);
-  // A new agent knows nothing of an unfinished leave, and tells of that process's end as a death.
-  if (now.state == MemberState::dead &&
-      !wire::is_start_under(machine.agent_id, member.incarnation)) {
-    endpoints_.for_each([&](Endpoint& endpoint) {
-      if (endpoint.knows_as_leaver(peer, member))
-        endpoint.known_leavers[peer].incarnation = now.incarnation;
-    });
-  }
-  const bool follows_death = succeeded || member.follows_death;
-  member = now;
-  member.vouched = true;
-  member.follows_death = follows_death;
-  member.lost = away ? cause : Cause::none;
+void PeerFailures::store(PeerRange peers, const Member& first) {
+  Machine& machine = directory_[peers.first.machine];
+  machine.alike.reset();
+  for (const wire::PeerId peer : peers.each())
+    machine.members[peer.slot] = MemberFolding::moved(first, peer - peers.first);
+}
 
-  if (now.state == MemberState::present) puller_.fence_writes(peer);
-  if (now.state == MemberState::left) {
-    // A roster can tell of thousands that nothing here has ever had to do with.
-    if (was_known) {
+bool PeerFailures::learn(PeerRange peers, const Fact& fact) {
+  const Joined joined = join_with(peers.first, fact);
+  Machine& machine = directory_[peers.first.machine];
+  const auto lasting_part = [](const Member& member) {
+    return std::tie(member.incarnation, member.life, member.state, member.successor_due,
+                    member.vouched);
+  };
+  // A successor of this agent must know all that an application may have been told.
+  if (lasting_part(joined.member) != lasting_part(machine.members[peers.first.slot])) {
+    for (const wire::PeerId peer : peers.each())
+      ledger_.note_member(machine, peer.slot,
+                          MemberFolding::moved(joined.member, peer - peers.first));
+  }
+  for (const MemberEvent& event : joined.events) {
+    store(peers, event.member);
+    act_on(peers, event);
+  }
+  store(peers, joined.member);
+  return !joined.events.empty();
+}
+
+/// Only ranks that are present come in runs, and those are only lost, settled or back.
+void PeerFailures::act_on(PeerRange peers, const MemberEvent& event) {
+  using enum MemberEvent::Kind;
+  const wire::PeerId peer = peers.first;
+  switch (event.kind) {
+    case missed: return miss_foretold(peer);
+    case lost: return lose(peers, event.member.lost);
+    case settled: return settle(peers, event);
+    case back:
+      return endpoints_.for_each(
+          [&](Endpoint& endpoint) { quarantines_.report_return(endpoint, peers); });
+    case done_sending:
+      return endpoints_.for_each([&](Endpoint& endpoint) { standings_.update(endpoint, peer); });
+    case died_leaving:
+      return endpoints_.for_each([&](Endpoint& endpoint) {
+        endpoint.peers.change(peer, [&](PeerRecord& record) {
+          if (record.knows_as_leaver(event.member)) record.leaver->incarnation = event.successor;
+        });
+      });
+    case left:
       endpoints_.for_each([&](Endpoint& endpoint) {
         accesses_.end_accesses(peer, endpoint, Cause::peer_left);
         standings_.update(endpoint, peer);
       });
       sender_.abort(peer, Cause::peer_left);
-      puller_.note_left(peer);
-    }
-    expect_successor(peer, now.successor_due);
+      return puller_.note_left(peer);
+    case successor_news: return note_departure(peer, event.member.successor_due);
+    case makes_way:
+      note_departure(peer, true);
+      endpoints_.for_each([&](Endpoint& endpoint) {
+        quarantines_.await_successor(endpoint, peer, event.has_failed);
+      });
+      // A slice that is refused from now on would wait for news of a death for ever.
+      return puller_.abort(peer, Cause::peer_left);
+    case succeeded:
+      return endpoints_.for_each([&](Endpoint& endpoint) {
+        const bool messages_remain = !endpoint.peers[peer].is_bygone_leaver;
+        endpoint.peers.set(peer, &PeerRecord::is_bygone_leaver, false);
+        quarantines_.report_return(endpoint, peer, messages_remain);
+        standings_.update(endpoint, peer);
+      });
   }
-  update_quarantines(peer, now, succeeded, cause);
 }
 
-void PeerFailures::update_quarantines(wire::PeerId peer, const Member& now, bool succeeded,
-                                      Cause cause) {
-  const bool away = now.state == MemberState::stopped || now.state == MemberState::dead;
+/// The link is alive, so whatever the peers' agent was asked, it will answer.
+void PeerFailures::lose(PeerRange peers, Cause cause) {
+  for (const wire::PeerId peer : peers.each()) puller_.recall_slices(peer);
+  endpoints_.for_each([&](Endpoint& endpoint) { quarantines_.quarantine(endpoint, peers, cause); });
+  for (const wire::PeerId peer : peers.each()) {
+    sender_.abort(peer, cause);
+    puller_.abort(peer, cause);
+  }
+}
+
+void PeerFailures::settle(PeerRange range, const MemberEvent& event) {
+  const Member& member = event.member;
+  if (member.state == MemberState::present) {
+    for (const wire::PeerId peer : range.each()) puller_.fence_writes(peer);
+  }
   endpoints_.for_each([&](Endpoint& endpoint) {
-    if (Quarantine* quarantine = endpoint.quarantine(peer)) {
-      if (succeeded) standings_.discard(endpoint, peer, {.cause = cause});
-      if (!away) {
-        quarantines_.report_return(endpoint, peer, *quarantine);
-      } else if (endpoint.known_leavers.contains(peer)) {
-        // The leaver's own end may be no loss to this endpoint, but its successor's is.
-        quarantines_.quarantine(endpoint, {&peer, 1}, cause);
-      } else if (peer != endpoint.id) {
-        quarantine->cause = cause;
+    endpoints_.for_each_run(endpoint, range, [&](PeerRange peers) {
+      if (endpoint.quarantine(peers.first) != nullptr) {
+        if (event.follows_loss) standings_.discard(endpoint, peers, {.cause = Cause::peer_died});
+        if (member.lost == Cause::none) {
+          quarantines_.report_return(endpoint, peers);
+        } else if (endpoint.peers[peers.first].leaver) {
+          // The leaver's own end may be no loss to this endpoint, but its successor's is.
+          quarantines_.quarantine(endpoint, peers, member.lost);
+        } else if (peers.first != endpoint.id) {
+          endpoint.peers.change(
+              peers, [&](PeerRecord& record) { record.quarantine->cause = member.lost; });
+        }
+      } else if (member.state == MemberState::left) {
+        endpoint.peers.set(peers, &PeerRecord::leaver, std::nullopt);
       }
-    } else if (now.state == MemberState::left) {
-      endpoint.known_leavers.erase(peer);
-    }
-    standings_.update(endpoint, peer);
-  });
-}
-
-/// No new incarnation has come of it, so nobody must be told of a restart.
-bool PeerFailures::receive_inherited_leave(Machine& machine, wire::MemberFrame frame) {
-  const Member& member = machine.make_member(frame.slot);
-  const Incarnation first = wire::incarnation_of(machine.agent_id, frame.slot, frame.generation);
-  if (member.state == MemberState::unknown || wire::is_later(member.incarnation, first))
-    return true;
-  // A machine that has had a link, and yet missed the leave, has dropped the leaver's messages.
-  if (member.state != MemberState::left) {
-    update(machine, frame.slot,
-           member.vouched ? Member{first, {}, MemberState::dead}
-                          : Member{member.incarnation, member.life, MemberState::left});
-  }
-  // The new agent may not know of a restart that was announced to its predecessor.
-  if (member.state == MemberState::left && frame.successor_due != 0)
-    expect_successor({machine.id, frame.slot}, true);
-  note_last_leaver(machine, frame.slot, frame.generation);
-  return true;
-}
-
-/// It matters only if this machine knows of somebody in that slot, and only for that incarnation.
-bool PeerFailures::receive_earlier_leave(Machine& machine, wire::MemberFrame frame) {
-  const Member& member = machine.make_member(frame.slot);
-  if (member.state == MemberState::unknown) return true;
-  const std::uint16_t last = frame.generation;
-  mourn_skipped_successor(machine, frame.slot,
-                          last - std::min<std::uint16_t>(last, frame.predecessors));
-  note_last_leaver(machine, frame.slot, last);
-  const auto follows_member = [&] {
-    return wire::is_later(wire::incarnation_of(machine.agent_id, frame.slot, frame.generation),
-                          member.incarnation);
-  };
-  for (; frame.predecessors > 0 && follows_member(); --frame.predecessors) {
-    --frame.generation;
-    --frame.life.value;
-  }
-  frame.state = MemberState::left;
-  frame.successor_due = 1;
-  if (!receive_for_slot(machine, frame)) return false;
-  note_last_leaver(machine, frame.slot, last);
-  return true;
-}
-
-/// For a peer that has left.
-void PeerFailures::expect_successor(wire::PeerId peer, bool due) {
-  Member& member = *directory_.find(peer);
-  member.successor_due = due;
-  ledger_.note_member(directory_[peer.machine], peer.slot, member);
-  note_departure(peer, due);
-  if (due || std::exchange(member.lost, Cause::none) == Cause::none) return;
-  // The successor that was lost has left too, or has ended without joining.
-  endpoints_.for_each([&](Endpoint& endpoint) {
-    if (Quarantine* quarantine = endpoint.quarantine(peer))
-      quarantines_.report_return(endpoint, peer, *quarantine);
-  });
-}
-
-/// The slot passes to the successor without a loss. If that one is away already, its loss follows.
-void PeerFailures::succeed_leaver(wire::PeerId peer, const Member& successor) {
-  Member& member = *directory_.find(peer);
-  note_departure(peer, true);
-  // A launcher restarts only a rank that has failed, but a machine rejoins with all of its ranks.
-  const wire::AgentId& agent_id = directory_[peer.machine].agent_id;
-  const bool has_failed = member.successor_due || member.failed_for_good || !agent_id.rejoined() ||
-                          wire::is_start_under(agent_id, member.incarnation);
-  member.successor_due = false;
-  endpoints_.for_each(
-      [&](Endpoint& endpoint) { quarantines_.await_successor(endpoint, peer, has_failed); });
-  // A slice that is refused from now on would wait for news of a death for ever.
-  puller_.abort(peer, Cause::peer_left);
-  member = {successor.incarnation, successor.life, MemberState::present};
-  endpoints_.for_each([&](Endpoint& endpoint) {
-    const bool messages_remain = endpoint.bygone_leavers.erase(peer) == 0;
-    if (Quarantine* quarantine = endpoint.quarantine(peer))
-      quarantines_.report_return(endpoint, peer, *quarantine, messages_remain);
-    standings_.update(endpoint, peer);
+      standings_.update(endpoint, peers);
+    });
   });
 }
 
 bool PeerFailures::presume(Machine& machine, wire::Slot slot, std::uint16_t generation) {
-  Member& member = machine.make_member(slot);
+  const Member& member = machine.make_member(slot);
   const bool is_speaking = directory_.is_self(machine) || (member.vouched && member.can_be_lost());
   if (!is_speaking && !begin_tenure(machine, slot, generation)) return false;
   if (directory_.alias_for(machine, slot, generation) != machine.alias_in(slot)) return false;
   // A stranger whose members have all left is no longer pinged. This may be a new one.
   if (machine.link.state == LinkState::lost && !machine.lease.held())
     machine.lease.start(environment_.now);
-  if (member.state != MemberState::unknown) return true;
-  // Each restart has begun a new life. So has each stop, which only its agent can tell of.
-  member = {wire::incarnation_of(machine.agent_id, slot, generation), wire::Life{generation},
-            MemberState::present};
-  ledger_.note_member(machine, slot, member);
-  if (machine.link.state == LinkState::lost) lose({machine.id, slot}, Cause::peer_unreachable);
+  learn(wire::PeerId{machine.id, slot}, fact::Named{generation});
   return true;
 }
 
+/// Visits the members that are `wanted`, in runs that are alike.
+template <typename Wanted, typename Visit>
+void PeerFailures::for_each_run(const Machine& machine, Wanted wanted, Visit visit) {
+  std::vector<PeerRange> ranges;
+  machine.collect_members(ranges, wanted);
+  for (PeerRange rest : ranges) {
+    while (rest.first <= rest.last) {
+      const PeerRange peers = directory_.alike_from(rest);
+      rest.first = peers.last + 1;
+      visit(peers);
+    }
+  }
+}
+
 void PeerFailures::lose(std::span<Machine* const> machines, Cause cause) {
-  std::vector<wire::PeerId> peers;
+  std::vector<PeerRange> lost;
+  const auto lose_with_machine = [&](PeerRange peers) {
+    const Joined joined = join_with(peers.first, fact::Silent{cause});
+    store(peers, joined.member);
+    if (joined.events.empty()) return;
+    lost.push_back(peers);
+    if (!joined.member.successor_due) return;
+    endpoints_.for_each(
+        [&](Endpoint& endpoint) { standings_.orphan_messages(endpoint, peers.first); });
+  };
   for (Machine* machine : machines) {
     puller_.strand_slices(*machine);
-    std::ranges::copy(mark_as_lost(*machine, cause), std::back_inserter(peers));
+    believe_departures(*machine);
+    for_each_run(*machine, &Member::successor_due, lose_with_machine);
+    for_each_run(
+        *machine, [](const Member& member) { return member.evicted || member.can_be_lost(); },
+        lose_with_machine);
   }
   endpoints_.for_each([&](Endpoint& endpoint) {
     for (const Machine* machine : machines) backpressure_.forget(endpoint, machine->id);
-    quarantines_.quarantine(endpoint, peers, cause);
+    quarantines_.quarantine(endpoint, lost, cause);
   });
   for (Machine* machine : machines) {
     sender_.abort(*machine, cause);
@@ -318,58 +230,21 @@ void PeerFailures::restore(Machine& machine) {
   const auto has_not_left = [](const Member& member) {
     return member.state != MemberState::left && member.state != MemberState::unknown;
   };
-  for (const wire::Slot slot : machine.members.slots_where(has_not_left)) {
-    const wire::PeerId peer{machine.id, slot};
-    machine.members[slot].lost = Cause::none;
-    endpoints_.for_each([&](Endpoint& endpoint) {
-      if (Quarantine* quarantine = endpoint.quarantine(peer))
-        quarantines_.report_return(endpoint, peer, *quarantine);
-    });
-  }
-}
-
-/// Returns the members that are lost with the machine.
-std::vector<wire::PeerId> PeerFailures::mark_as_lost(Machine& machine, Cause cause) {
-  believe_departures(machine);
-  // The epoch's end fences their frames, and their agent may never hear of the evictions.
-  for (const wire::Slot slot : machine.members.slots_where(&Member::evicted))
-    machine.members[slot].evicted = false;
-  std::vector<wire::PeerId> peers;
-  machine.collect_members(peers, [](const Member& member) {
-    return member.successor_due && member.lost == Cause::none;
-  });
-  for (const wire::PeerId leaver : peers)
-    endpoints_.for_each([&](Endpoint& endpoint) { standings_.orphan_messages(endpoint, leaver); });
-  machine.collect_members(peers, &Member::can_be_lost);
-  for (const wire::PeerId peer : peers) machine.members[peer.slot].lost = cause;
-  return peers;
+  for_each_run(machine, has_not_left, [&](PeerRange peers) { learn(peers, fact::Restored{}); });
 }
 
 void PeerFailures::forsake(wire::PeerId peer, Cause cause) {
-  // Once the stream has told of the loss, all that follows in it is from after a return.
-  Member& member = *directory_.find(peer);
-  member.evicted = member.state == MemberState::present;
-  lose(peer, cause);
+  learn(peer, fact::Evicted{cause});
   sender_.forsake(peer, cause);
   puller_.forsake(peer, cause);
 }
 
 void PeerFailures::forsake_predecessors(wire::PeerId peer) {
-  Member& member = *directory_.find(peer);
+  Member member = *directory_.find(peer);
   member.follows_death = false;
+  store(peer, member);
   sender_.forsake(peer, Cause::peer_died, member.incarnation);
   puller_.forsake(peer, Cause::peer_died);
-}
-
-/// The link is alive, so whatever the peer's agent was asked, it will answer.
-void PeerFailures::lose(wire::PeerId peer, Cause cause) {
-  directory_.find(peer)->lost = cause;
-  puller_.recall_slices(peer);
-  endpoints_.for_each([&](Endpoint& endpoint) {
-    quarantines_.quarantine(endpoint, {&peer, 1}, cause);
-  });
-  sender_.abort(peer, cause);
-  puller_.abort(peer, cause);
 }
 
 }  // namespace orrery::core

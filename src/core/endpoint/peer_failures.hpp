@@ -1,11 +1,12 @@
-// Takes in the news of other endpoints: their deaths, stops, leaves, returns and successors. It
-// keeps the Directory's members up to date, aborts the transfers that a change ends, and has
-// Quarantines tell each endpoint here.
+// Takes in the news of other endpoints: their deaths, stops, leaves, returns and successors. Each
+// route gives a Fact, and `join` says what follows. This class keeps the result in the Directory,
+// aborts the transfers that it ends, and has Quarantines tell each endpoint here.
 #pragma once
 
 #include "core/endpoint/last_words.hpp"
 #include "core/endpoint/quarantines.hpp"
 #include "core/membership/ledger.hpp"
+#include "core/membership/member_facts.hpp"
 #include "core/message/backpressure.hpp"
 #include "core/message/sender.hpp"
 #include "core/transfer/access_responder.hpp"
@@ -41,11 +42,13 @@ class PeerFailures {
 
   /// What the core knows its endpoint as for now. Nothing if there is no name left.
   std::optional<wire::PeerId> make_way_for(Machine& machine, const wire::EndpointAddress& address);
-  void foretell(wire::PeerId peer, const wire::EndpointAddress& address);
+  void foretell(wire::PeerId peer, const wire::EndpointAddress& address) {
+    learn(peer, fact::Foretold{address.agent, address.generation});
+  }
   /// Only the endpoints that have its address lose it, as no other knows of it.
   void miss_foretold(wire::PeerId peer);
   /// The peer is lost unless `loss` is none.
-  void end_foretelling(wire::PeerId peer, Cause loss);
+  void end_foretelling(wire::PeerId peer, Cause loss) { learn(peer, fact::Met{loss}); }
   /// The endpoint loses any earlier incarnation of the peer, and none returns to it.
   void accept_none_before(Endpoint& endpoint, wire::PeerId peer,
                           const wire::EndpointAddress& address);
@@ -71,24 +74,22 @@ class PeerFailures {
   void forsake_predecessors(wire::PeerId peer);
 
  private:
-  std::vector<wire::PeerId> mark_as_lost(Machine& machine, Cause cause);
-  void lose(wire::PeerId peer, Cause cause);
-  bool receive_for_slot(Machine& machine, const wire::MemberFrame& frame);
-  void note_last_send(Machine& machine, const wire::MemberFrame& frame);
-  bool receive_earlier_leave(Machine& machine, wire::MemberFrame frame);
-  bool receive_inherited_leave(Machine& machine, wire::MemberFrame frame);
+  Joined join_with(wire::PeerId peer, const Fact& fact);
+  /// The peers must be alike. False if nothing has followed from the fact.
+  bool learn(wire::PeerRange peers, const Fact& fact);
+  void store(wire::PeerRange peers, const Member& first);
+  void act_on(wire::PeerRange peers, const MemberEvent& event);
+  void lose(wire::PeerRange peers, Cause cause);
+  void settle(wire::PeerRange range, const MemberEvent& event);
+  template <typename Wanted, typename Visit>
+  void for_each_run(const Machine& machine, Wanted wanted, Visit visit);
   /// A launcher gives a slot away only if its tenant `has_left`.
   void end_tenure(Machine& machine, wire::Slot slot, bool has_left);
   void move_in(Machine& machine, wire::PeerId foretold);
-  void update(Machine& machine, wire::Slot slot, Member now);
-  void expect_successor(wire::PeerId peer, bool due);
-  void mourn_skipped_successor(Machine& machine, wire::Slot slot, std::uint16_t generation);
   void note_departure(wire::PeerId leaver, bool refilled);
   void catch_up_with(Machine& machine, const SlotRuns<std::uint16_t>& tenures);
   void believe_departures(Machine& machine);
   void believe_leave(Machine& machine, wire::Slot slot, std::uint16_t generation);
-  void succeed_leaver(wire::PeerId peer, const Member& successor);
-  void update_quarantines(wire::PeerId peer, const Member& now, bool succeeded, Cause cause);
 
   Environment& environment_;
   Directory& directory_;

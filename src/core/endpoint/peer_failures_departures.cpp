@@ -99,14 +99,10 @@ void PeerFailures::believe_leave(Machine& machine, wire::Slot slot, std::uint16_
 /// Its own machine may be cut off from this one, or gone. The successor is then lost with it.
 void PeerFailures::believe_refill(wire::PeerId leaver) {
   Machine& machine = directory_[leaver.machine];
-  const Member* member = directory_.find(leaver);
-  if (member == nullptr || !directory_.is_rank(leaver) || member->state != MemberState::left ||
-      member->successor_due || member->failed_for_good ||
-      member->last_leaver != wire::incarnation_of(machine.agent_id, leaver.slot, 0)) {
-    return;
+  if (directory_.find(leaver) != nullptr && learn(leaver, fact::Refilled{}) &&
+      machine.link.state == LinkState::lost) {
+    lose(std::array{&machine}, Cause::peer_unreachable);
   }
-  expect_successor(leaver, true);
-  if (machine.link.state == LinkState::lost) lose(std::array{&machine}, Cause::peer_unreachable);
 }
 
 }  // namespace orrery::core

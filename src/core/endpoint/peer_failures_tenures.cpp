@@ -12,16 +12,17 @@ void rename(Endpoint& endpoint, wire::PeerId from, wire::PeerId to) {
   for (auto& [context, members] : endpoint.members) members.rename(from, to);
   std::ranges::replace(endpoint.stranded_writers | std::views::values, from, to);
   endpoint.copies.rename_writer(from, to);
-  endpoint.later_starts.erase(from);
-  endpoint.named_successors.erase(from);
-  endpoint.known_leavers.erase(from);
-  if (endpoint.bygone_leavers.erase(from) > 0) endpoint.bygone_leavers.insert(to);
-  if (endpoint.heard_from.erase(from) > 0) endpoint.heard_from.insert(to);
-  if (const Quarantine* quarantine = endpoint.quarantine(from)) {
-    const Quarantine moved = *quarantine;
-    endpoint.quarantined.erase(from);
-    endpoint.quarantined.try_emplace(to, moved);
-  }
+  const PeerRecord moved = endpoint.peers[from];
+  endpoint.peers.set(from, {});
+  endpoint.peers.change(to, [&](PeerRecord& record) {
+    if (!record.quarantine) record.quarantine = moved.quarantine;
+    record.is_bygone_leaver |= moved.is_bygone_leaver;
+    record.was_heard |= moved.was_heard;
+  });
+}
+
+void raise(std::optional<Incarnation>& latest, Incarnation named) {
+  if (!latest || !wire::is_later(*latest, named)) latest = named;
 }
 
 /// Whether that incarnation, or a later one before the address's, has begun to leave.
@@ -62,7 +63,7 @@ void PeerFailures::move_in(Machine& machine, wire::PeerId foretold) {
   ledger_.note_member(record, slot, {.state = MemberState::left});
   endpoints_.for_each([&](Endpoint& endpoint) {
     rename(endpoint, foretold, {machine.id, slot});
-    standings_.update(endpoint, {machine.id, slot});
+    standings_.update(endpoint, wire::PeerId{machine.id, slot});
   });
 }
 
@@ -77,37 +78,24 @@ std::optional<wire::PeerId> PeerFailures::make_way_for(Machine& machine,
   return name;
 }
 
-void PeerFailures::foretell(wire::PeerId peer, const wire::EndpointAddress& address) {
-  Machine& record = directory_[peer.machine];
-  Member& member = record.make_member(peer.slot);
-  member = {.incarnation = wire::incarnation_of(address.agent, peer.slot, address.generation),
-            .life = {address.generation},
-            .state = MemberState::present,
-            .foretold = true};
-  ledger_.note_member(record, peer.slot, member);
-}
-
 void PeerFailures::miss_foretold(wire::PeerId peer) {
   if (!directory_.find(peer)->foretold) return;
   endpoints_.for_each([&](Endpoint& endpoint) {
-    if (endpoint.later_starts.contains(peer))
-      quarantines_.quarantine(endpoint, {&peer, 1}, Cause::peer_unreachable);
+    if (endpoint.peers[peer].later_start)
+      quarantines_.quarantine(endpoint, peer, Cause::peer_unreachable);
   });
-}
-
-void PeerFailures::end_foretelling(wire::PeerId peer, Cause loss) {
-  if (std::exchange(directory_.find(peer)->foretold, false) && loss != Cause::none)
-    lose(peer, loss);
 }
 
 void PeerFailures::accept_none_before(Endpoint& endpoint, wire::PeerId peer,
                                       const wire::EndpointAddress& address) {
-  wire::AgentId& latest = endpoint.later_starts.try_emplace(peer, address.agent).first->second;
-  if (address.agent.succeeds(latest)) latest = address.agent;
+  endpoint.peers.change(peer, [&](PeerRecord& record) {
+    if (!record.later_start || address.agent.succeeds(*record.later_start))
+      record.later_start = address.agent;
+  });
   const Member& member = *directory_.find(peer);
   if (member.state != MemberState::left && member.state != MemberState::dead &&
       !wire::is_start_under(address.agent, member.incarnation)) {
-    quarantines_.quarantine(endpoint, {&peer, 1},
+    quarantines_.quarantine(endpoint, peer,
                             member.lost != Cause::none ? member.lost : Cause::peer_died);
   }
 }
@@ -117,8 +105,7 @@ void PeerFailures::accept_none_before(Endpoint& endpoint, wire::PeerId peer,
 void PeerFailures::refuse_predecessors(Endpoint& endpoint, wire::PeerId peer, Incarnation named) {
   if (!wire::is_later(named, directory_.find(peer)->incarnation) && directory_.find(peer)->vouched)
     return;
-  Incarnation& latest = endpoint.named_successors.try_emplace(peer, named).first->second;
-  if (!wire::is_later(latest, named)) latest = named;
+  endpoint.peers.change(peer, [&](PeerRecord& record) { raise(record.named_successor, named); });
   end_accesses_of(endpoint, peer);
 }
 
@@ -148,32 +135,24 @@ void PeerFailures::lose_predecessor(Endpoint& endpoint, wire::PeerId peer,
   const Link& link = directory_[peer.machine].link;
   if (missed_leave && link.stream.acknowledged() < link.introduced_at) return;
   const Cause cause = missed_leave ? Cause::peer_unreachable : Cause::peer_died;
-  quarantines_.quarantine(endpoint, {&peer, 1}, member.lost != Cause::none ? member.lost : cause);
-  std::optional<Incarnation>& latest = endpoint.quarantine(peer)->successor;
-  if (!latest || !wire::is_later(*latest, successor)) latest = successor;
+  quarantines_.quarantine(endpoint, peer, member.lost != Cause::none ? member.lost : cause);
+  endpoint.peers.change(
+      peer, [&](PeerRecord& record) { raise(record.quarantine->successor, successor); });
 }
 
 void PeerFailures::end_tenure(Machine& machine, wire::Slot slot, bool has_left) {
   const wire::PeerId peer{machine.id, slot};
   Member& member = machine.members[slot];
-  // The messages of a leaver whose agent was replaced before it was heard of have been dropped.
-  const bool is_whole =
-      !member.vouched || wire::is_start_under(machine.agent_id, member.incarnation);
-  if (has_left && is_whole && member.state != MemberState::dead)
-    update(machine, slot, {member.incarnation, member.life, MemberState::left});
-  if (member.state != MemberState::left) {
-    if (member.lost == Cause::none) lose(peer, Cause::peer_died);
-    member.state = MemberState::dead;
-    member.lost = Cause::peer_died;
-  }
+  learn(peer, fact::Vacated{has_left});
   puller_.abort(peer, cause_of(member.state));
 
   const wire::PeerId gone = directory_.resting_place_of(peer);
   endpoints_.for_each([&](Endpoint& endpoint) {
     if (member.state == MemberState::left) {
       standings_.orphan_messages(endpoint, peer);
-    } else if (Quarantine* quarantine = endpoint.quarantine(peer)) {
-      quarantine->cause = Cause::peer_died;
+    } else if (endpoint.quarantine(peer) != nullptr) {
+      endpoint.peers.change(
+          peer, [](PeerRecord& record) { record.quarantine->cause = Cause::peer_died; });
       standings_.discard(endpoint, peer, {.cause = Cause::peer_died});
     }
     rename(endpoint, peer, gone);

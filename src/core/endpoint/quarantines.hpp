@@ -37,7 +37,10 @@ class Quarantines {
   /// Tells it which incarnations of the job's ranks it starts with.
   void acquaint(Endpoint& endpoint);
 
-  void quarantine(Endpoint& endpoint, std::span<const wire::PeerId> peers, Cause cause);
+  void quarantine(Endpoint& endpoint, std::span<const wire::PeerRange> lost, Cause cause);
+  void quarantine(Endpoint& endpoint, wire::PeerRange lost, Cause cause) {
+    quarantine(endpoint, {&lost, 1}, cause);
+  }
   /// The endpoint has nothing left to receive of a peer that is amid its leave, or was lost in it.
   void note_drained(Endpoint& endpoint, wire::PeerId peer);
   /// The leaver's slot is about to pass to a successor, whose return is reported next.
@@ -45,10 +48,11 @@ class Quarantines {
   /// The endpoint was out of touch, so it has lost every peer, and itself as one. `reconcile` then
   /// reports those that are there.
   void quarantine_from_all(Endpoint& endpoint, Cause cause);
-  void report_return(Endpoint& endpoint, wire::PeerId peer, Quarantine& quarantine,
-                     bool follows_leave = false);
+  /// For those of the peers that are in quarantine.
+  void report_return(Endpoint& endpoint, wire::PeerRange peers, bool follows_leave = false);
   void reconcile(Endpoint& endpoint);
-  void reconcile(Endpoint& endpoint, wire::PeerId peer);
+  /// Several peers must be one of `Endpoints::for_each_run`, as for the private functions.
+  void reconcile(Endpoint& endpoint, wire::PeerRange peers);
   void acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& command);
 
   /// Drops what the machine sent past the last acknowledgement that it saw. It has failed those
@@ -60,14 +64,25 @@ class Quarantines {
   void tick();
 
  private:
+  static void keep(Endpoint& endpoint, wire::PeerRange peers,
+                   const std::optional<Quarantine>& quarantine) {
+    endpoint.peers.set(peers, &PeerRecord::quarantine, quarantine);
+  }
+  void note_loss(Endpoint& endpoint, wire::PeerRange peers, Cause cause);
+  bool is_back(const PeerRecord& record, wire::PeerId peer);
+  void note_return(Endpoint& endpoint, wire::PeerRange peers, bool follows_leave);
+  void acknowledge(Endpoint& endpoint, wire::PeerRange peers,
+                   const wire::AcknowledgeCommand& command);
+  bool is_amid_known_leave(const Endpoint& endpoint, wire::PeerId peer);
   void end_leave(Endpoint& endpoint, wire::PeerId leaver, Cause cause);
-  void fence(Endpoint& endpoint, std::span<const wire::PeerId> peers, std::uint64_t acknowledged,
+  void fence(Endpoint& endpoint, std::span<const wire::PeerRange> runs, std::uint64_t acknowledged,
              wire::Discarded which);
   void note_bygone_leavers(Endpoint& survivor);
+  static bool forget_bygone_leavers(Endpoint& survivor);
   bool awaits_word_of(wire::PeerId peer);
   Incarnation lost_incarnation(wire::PeerId peer, Cause cause);
-  void announce_loss(Endpoint& endpoint, wire::PeerId peer, const Quarantine& quarantine);
-  void announce(Endpoint& endpoint, wire::PeerReport report);
+  void announce_loss(Endpoint& endpoint, wire::PeerRange peers, Incarnation first_lost);
+  void announce(Endpoint& endpoint, wire::PeerRange peers, wire::PeerReport report);
 
   Environment& environment_;
   Directory& directory_;

@@ -121,7 +121,7 @@ void Resolver::answer_ahead(Endpoint& endpoint, Machine& machine,
   peer_failures_.end_accesses_of(endpoint, *peer);
   endpoints_.complete_as_news(endpoint,
                               {.request = command.request, .peer = *peer, .incarnation = named});
-  if (directory_.find(*peer) == nullptr) peer_failures_.foretell(*peer, address);
+  peer_failures_.foretell(*peer, address);
   if (directory_.find(*peer)->foretold) {
     Foretold& foretold =
         foretold_.try_emplace(directory_.name_of(*peer), &machine, address).first->second;
@@ -137,8 +137,10 @@ void Resolver::end_wait(wire::PeerId name, Foretold& foretold) {
   if (address.agent.succeeds(machine.agent_id)) {
     const wire::PeerId peer = directory_.peer_named(name);
     // An endpoint can post for a name that it was never given.
-    for (const Held& held : foretold.held)
-      held.endpoint->later_starts.try_emplace(peer, address.agent);
+    for (const Held& held : foretold.held) {
+      if (!held.endpoint->peers[peer].later_start)
+        held.endpoint->peers.set(peer, &PeerRecord::later_start, address.agent);
+    }
     return peer_failures_.miss_foretold(peer);
   }
   const bool met = machine.agent_id == address.agent;

@@ -1,7 +1,5 @@
 #include "core/endpoint/standings.hpp"
 
-#include "wire/blame.hpp"
-
 namespace orrery::core {
 
 template <typename Record>
@@ -13,10 +11,11 @@ void Standings::send(Endpoint& endpoint, const Record& notice) {
 
 void Standings::brief(Endpoint& endpoint) {
   if (std::exchange(endpoint.matcher.is_briefed, true)) return;
-  for (const auto& [peer, quarantine] : endpoint.quarantined) tell(endpoint, peer);
+  endpoints_.for_each_quarantined(endpoint, [&](wire::PeerRange peers) { tell(endpoint, peers); });
 }
 
-void Standings::tell(Endpoint& endpoint, wire::PeerId peer, Occasion occasion) {
+void Standings::tell(Endpoint& endpoint, wire::PeerRange peers, Occasion occasion) {
+  const wire::PeerId peer = peers.first;
   MatcherLink& matcher = endpoint.matcher;
   if (!matcher.is_briefed) return;
   wire::StandingNotice standing = standing_of(endpoint, peer);
@@ -27,12 +26,18 @@ void Standings::tell(Endpoint& endpoint, wire::PeerId peer, Occasion occasion) {
   // A wildcard that went on failing would give the withheld loss away.
   if (is_withheld && occasion == Occasion::overtaken_acknowledgement) standing.loss = Cause::none;
   standing.frees_orphans = occasion == Occasion::acknowledgement ? 1 : 0;
-  matcher.known.insert(standing.peer.packed());
+  standing.further = wire::further_in(peers);
+  // Several are either in quarantine, which `update` looks at, or have nothing to tell of.
+  if (standing.further == 0) matcher.known.insert(standing.peer.packed());
   send(endpoint, standing);
 }
 
-void Standings::update(Endpoint& endpoint, wire::PeerId peer) {
-  if (endpoint.matcher.known.contains(directory_.name_of(peer).packed())) tell(endpoint, peer);
+void Standings::update(Endpoint& endpoint, wire::PeerRange peers) {
+  if (endpoint.quarantine(peers.first) != nullptr ||
+      (peers.size() == 1 &&
+       endpoint.matcher.known.contains(directory_.name_of(peers.first).packed()))) {
+    tell(endpoint, peers);
+  }
 }
 
 void Standings::update_leavers(Endpoint& endpoint) {
@@ -41,8 +46,8 @@ void Standings::update_leavers(Endpoint& endpoint) {
   for (const std::uint32_t name : known) {
     const wire::PeerId peer = directory_.peer_named(wire::PeerId::unpack(name));
     const Member* member = directory_.find(peer);
-    if (member != nullptr &&
-        (member->state == wire::MemberState::left || endpoint.knows_as_leaver(peer, *member))) {
+    if (member != nullptr && (member->state == wire::MemberState::left ||
+                              endpoint.peers[peer].knows_as_leaver(*member))) {
       tell(endpoint, peer);
     }
   }
@@ -67,10 +72,11 @@ void Standings::release_withheld(Endpoint& endpoint) {
     tell(endpoint, directory_.peer_named(name));
 }
 
-void Standings::discard(Endpoint& endpoint, wire::PeerId peer, wire::DiscardNotice notice) {
+void Standings::discard(Endpoint& endpoint, wire::PeerRange peers, wire::DiscardNotice notice) {
   // A collection would make the send of such a message succeed.
-  collector_.abort(endpoint, peer, notice.first, notice.last);
-  notice.peer = directory_.name_of(peer);
+  collector_.abort(endpoint, peers, notice.first, notice.last);
+  notice.peer = directory_.name_of(peers.first);
+  notice.further = wire::further_in(peers);
   send(endpoint, notice);
 }
 
@@ -79,18 +85,18 @@ void Standings::orphan_messages(Endpoint& endpoint, wire::PeerId leaver) {
   send(endpoint, wire::OrphanNotice{.peer = directory_.name_of(leaver)});
 }
 
-void Standings::break_collectives(Endpoint& endpoint, wire::PeerId peer,
-                                  const Quarantine& quarantine) {
-  const wire::PeerId culprit = quarantine.own_absence ? endpoint.id : peer;
-  send(endpoint, wire::InterruptionNotice{.peer = directory_.name_of(peer),
-                                          .last = quarantine.returned_at,
-                                          .blame = blame(endpoint, culprit)});
+void Standings::break_collectives(Endpoint& endpoint, wire::PeerRange peers) {
+  const Quarantine& quarantine = *endpoint.quarantine(peers.first);
+  wire::InterruptionNotice notice = interruption_by(peers, endpoint);
+  notice.last = quarantine.returned_at;
+  notice.own_absence = quarantine.own_absence;
+  send(endpoint, notice);
 }
 
 void Standings::break_collectives_of_leaver(Endpoint& endpoint, wire::PeerId leaver) {
-  send(endpoint,
-       wire::InterruptionNotice{
-           .by_leave = 1, .peer = directory_.name_of(leaver), .blame = blame(endpoint, leaver)});
+  wire::InterruptionNotice notice = interruption_by(leaver, endpoint);
+  notice.by_leave = 1;
+  send(endpoint, notice);
 }
 
 void Standings::begin_news(Endpoint& endpoint) {
@@ -128,21 +134,24 @@ wire::StandingNotice Standings::standing_of(Endpoint& endpoint, wire::PeerId pee
     standing.obstacle = Cause::none;
   }
   if (standing.obstacle == Cause::none && member != nullptr) {
-    const bool is_known = endpoint.knows_as_leaver(peer, *member);
+    const bool is_known = endpoint.peers[peer].knows_as_leaver(*member);
     standing.is_done_sending = is_known || member->is_done_sending;
     if (is_known) standing.obstacle = Endpoints::cause_for_leaver(endpoint, peer);
   }
-  if (standing.loss == Cause::none && endpoint.bygone_leavers.contains(peer))
+  if (standing.loss == Cause::none && endpoint.peers[peer].is_bygone_leaver)
     standing.loss = Cause::agent_lost;
   return standing;
 }
 
-std::uint64_t Standings::blame(const Endpoint& witness, wire::PeerId culprit) {
-  const auto digest_of = [&](wire::PeerId peer) {
-    const wire::AgentId& agent_id = directory_[peer.machine].agent_id;
-    return wire::digest_of(agent_id.job, {agent_id.machine, peer.slot});
-  };
-  return wire::Blame{digest_of(culprit), digest_of(witness.id)}.packed();
+wire::InterruptionNotice Standings::interruption_by(wire::PeerRange peers,
+                                                    const Endpoint& witness) {
+  const wire::AgentId& own = directory_.self().agent_id;
+  const wire::AgentId& other = directory_[peers.first.machine].agent_id;
+  return {.further = wire::further_in(peers),
+          .peer = directory_.name_of(peers.first),
+          .job = other.job,
+          .machine = other.machine,
+          .witness = wire::digest_of(own.job, {own.machine, witness.id.slot})};
 }
 
 }  // namespace orrery::core

@@ -22,9 +22,10 @@ class Standings {
 
   /// Comes before the matcher's first message, or when its process attaches.
   void brief(Endpoint& endpoint);
-  void tell(Endpoint& endpoint, wire::PeerId peer, Occasion occasion = Occasion::change);
+  /// Several peers must be one of `Endpoints::for_each_run`, here and below.
+  void tell(Endpoint& endpoint, wire::PeerRange peers, Occasion occasion = Occasion::change);
   /// The same if the matcher has had to do with the peer. It asks about any other by itself.
-  void update(Endpoint& endpoint, wire::PeerId peer);
+  void update(Endpoint& endpoint, wire::PeerRange peers);
   /// The same for all that have left.
   void update_leavers(Endpoint& endpoint);
   /// The machine's name is free.
@@ -34,10 +35,10 @@ class Standings {
   /// After a store has ended: passes on the reports and standings that no longer have to wait.
   void release_withheld(Endpoint& endpoint);
 
-  void discard(Endpoint& endpoint, wire::PeerId peer, wire::DiscardNotice notice);
+  void discard(Endpoint& endpoint, wire::PeerRange peers, wire::DiscardNotice notice);
   void orphan_messages(Endpoint& endpoint, wire::PeerId leaver);
   /// Closes the private contexts that hold messages which the peer sent before its loss.
-  void break_collectives(Endpoint& endpoint, wire::PeerId peer, const Quarantine& quarantine);
+  void break_collectives(Endpoint& endpoint, wire::PeerRange peers);
   /// The same for a leaver that now has a successor. That one knows nothing of those collectives,
   /// and its own would be matched in the wrong places.
   void break_collectives_of_leaver(Endpoint& endpoint, wire::PeerId leaver);
@@ -51,7 +52,7 @@ class Standings {
   template <typename Record>
   void send(Endpoint& endpoint, const Record& notice);
   wire::StandingNotice standing_of(Endpoint& endpoint, wire::PeerId peer);
-  std::uint64_t blame(const Endpoint& witness, wire::PeerId culprit);
+  wire::InterruptionNotice interruption_by(wire::PeerRange peers, const Endpoint& witness);
 
   Directory& directory_;
   Endpoints& endpoints_;

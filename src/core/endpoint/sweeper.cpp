@@ -19,8 +19,11 @@ bool is_in_a_copy(const Endpoint& endpoint) {
 
 void for_each_peer_in_use(const Endpoint& endpoint, const auto& add) {
   for (const auto& [context, members] : endpoint.members) members.for_each(add);
-  for (const auto& [peer, quarantine] : endpoint.quarantined) add(peer);
-  std::ranges::for_each(endpoint.bygone_leavers, add);
+  const auto is_lost = [](const PeerRecord& record) {
+    return record.quarantine || record.is_bygone_leaver;
+  };
+  for (const wire::PeerRange peers : endpoint.peers.where(is_lost))
+    std::ranges::for_each(peers.each(), add);
   std::ranges::for_each(endpoint.matcher.undrained, add);
 }
 
@@ -64,8 +67,8 @@ void Sweeper::forget_leavers(Endpoint& endpoint) {
         in_use.contains(name) || endpoint.unenrolled.contains(peer.machine)) {
       return false;
     }
-    endpoint.heard_from.erase(peer);
-    endpoint.named_successors.erase(peer);
+    endpoint.peers.set(peer, &PeerRecord::was_heard, false);
+    endpoint.peers.set(peer, &PeerRecord::named_successor, std::nullopt);
     standings_.forget(endpoint, peer);
     tell_of_vacancy(endpoint, name);
     return true;

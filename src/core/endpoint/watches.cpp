@@ -32,8 +32,9 @@ bool Watches::watch(Endpoint& endpoint, wire::PeerId peer) {
 void Watches::tell_of_leave(Endpoint& endpoint, wire::PeerId peer) {
   const Member* member = directory_.find(peer);
   if (member == nullptr || !member->is_done_sending || endpoint.quarantine(peer) != nullptr) return;
-  endpoint.known_leavers[peer] = {.incarnation = member->incarnation,
-                                  .was_held_back = endpoint.holds.contains(peer.machine)};
+  endpoint.peers.set(peer, &PeerRecord::leaver,
+                     KnownLeaver{.incarnation = member->incarnation,
+                                 .was_held_back = endpoint.holds.contains(peer.machine)});
   standings_.tell(endpoint, peer);
 }
 
@@ -49,7 +50,7 @@ bool Watches::enroll(Endpoint& endpoint, Context context, wire::PeerId peer) {
   // A new agent learns of a leaver whose slot has been used again only when it is named.
   if (directory_[peer.machine].alias && endpoints_.obstacle(endpoint, peer) == Cause::agent_lost &&
       directory_.find(peer)->state == wire::MemberState::left) {
-    endpoint.bygone_leavers.insert(peer);
+    endpoint.peers.set(peer, &PeerRecord::is_bygone_leaver, true);
     standings_.tell(endpoint, peer);
   }
   return true;

@@ -41,7 +41,7 @@ wire::Snapshot SnapshotTaker::take() && {
     entry.holds_senders = Backpressure::refuses_any(endpoint) ? 1 : 0;
     entry.owner = endpoint.owner;
     entry.messages = endpoint.credit.envelopes;
-    entry.losses = endpoint.quarantined.size();
+    entry.losses = endpoint.peers.quarantined();
     entry.unexpected_bytes = endpoint.credit.bytes;
     list_requests(endpoint);
     list_losses(endpoint);
@@ -118,13 +118,16 @@ void SnapshotTaker::list_pulls() {
 
 void SnapshotTaker::list_losses(const Endpoint& endpoint) {
   const std::size_t end = snapshot_.losses.size() + share_;
-  for (const auto& [peer, quarantine] : endpoint.quarantined) {
-    if (snapshot_.losses.size() == end) return;
-    snapshot_.losses.push_back({.slot = endpoint.id.slot,
-                                .cause = quarantine.cause,
-                                .acknowledged = quarantine.acknowledged,
-                                .peer = peer,
-                                .returned = quarantine.returned_serial != 0});
+  for (const wire::PeerRange peers : endpoint.peers.where(&PeerRecord::quarantine)) {
+    const Quarantine& quarantine = *endpoint.quarantine(peers.first);
+    for (const wire::PeerId peer : peers.each()) {
+      if (snapshot_.losses.size() == end) return;
+      snapshot_.losses.push_back({.slot = endpoint.id.slot,
+                                  .cause = quarantine.cause,
+                                  .acknowledged = quarantine.acknowledged,
+                                  .peer = peer,
+                                  .returned = quarantine.returned_serial != 0});
+    }
   }
 }
 

@@ -50,11 +50,13 @@ reserve::Vector<Context> ContextIndex::concerning(std::span<const wire::PeerId> 
   return in_order(std::move(contexts));
 }
 
-reserve::Vector<Context> ContextIndex::concerning(wire::MachineId machine) const {
+reserve::Vector<Context> ContextIndex::concerning(std::span<const wire::MachineId> machines) const {
   reserve::Vector<Context> contexts(unlisted_.begin(), unlisted_.end());
-  for (auto next = listed_.lower_bound({{machine, {}}, {}});
-       next != listed_.end() && next->first.machine == machine; ++next) {
-    contexts.push_back(next->second);
+  for (const wire::MachineId machine : machines) {
+    for (auto next = listed_.lower_bound({{machine, {}}, {}});
+         next != listed_.end() && next->first.machine == machine; ++next) {
+      contexts.push_back(next->second);
+    }
   }
   return in_order(std::move(contexts));
 }

@@ -33,7 +33,8 @@ class ContextIndex {
 
   /// In ascending order, like the next.
   [[nodiscard]] reserve::Vector<Context> concerning(std::span<const wire::PeerId> peers) const;
-  [[nodiscard]] reserve::Vector<Context> concerning(wire::MachineId machine) const;
+  [[nodiscard]] reserve::Vector<Context> concerning(
+      std::span<const wire::MachineId> machines) const;
 
  private:
   void insert(const Entry& entry, wire::PeerId peer);

@@ -35,11 +35,10 @@ void Contexts::dismiss(Context context, wire::PeerId peer, std::uint64_t next_or
   if (outlived_.size() > 2 * outlived_when_swept_) forget_dismissed();
 }
 
-bool Contexts::is_member(Context context, std::uint64_t order,
-                         const wire::StandingNotice& peer) const {
+bool Contexts::is_member(Context context, std::uint64_t order, wire::PeerId peer,
+                         bool is_rank) const {
   const auto found = members_.find(context);
-  const bool is_rank = peer.is_rank != 0;
-  return found != members_.end() ? found->second.has(peer.peer, is_rank, order) : is_rank;
+  return found != members_.end() ? found->second.has(peer, is_rank, order) : is_rank;
 }
 
 ContextMembers* Contexts::members(Context context) {

@@ -40,13 +40,18 @@ class Contexts {
   [[nodiscard]] reserve::Vector<Context> concerning(std::span<const wire::PeerId> peers) const {
     return index_.concerning(peers);
   }
+  [[nodiscard]] reserve::Vector<Context> awaiting_ranks_on(
+      reserve::Vector<wire::MachineId> machines) const {
+    machines.push_back(wire::any_peer.machine);
+    return index_.concerning(machines);
+  }
 
   void enroll(Context context, wire::PeerId peer);
   /// The peer still counts for the receives below `next_order`.
   void dismiss(Context context, wire::PeerId peer, std::uint64_t next_order);
   /// For the receive with that order.
-  [[nodiscard]] bool is_member(Context context, std::uint64_t order,
-                               const wire::StandingNotice& peer) const;
+  [[nodiscard]] bool is_member(Context context, std::uint64_t order, wire::PeerId peer,
+                               bool is_rank) const;
   /// Null if nobody is enrolled.
   ContextMembers* members(Context context);
 

@@ -121,9 +121,9 @@ std::size_t Matcher::memory_for_rare(ByteView notice) {
   constexpr std::size_t bytes_per_receive = 64;
   constexpr std::size_t bytes_to_index = 16;
   constexpr std::size_t bytes_to_move = 208;
-  const auto for_news_of = [&](PeerId peer) {
+  const auto for_news_of = [&](PeerRange peers) {
     const std::size_t moved =
-        std::min(peers_.messages_of(peer) + news_.messages_to_set_aside(), messages_.size());
+        std::min(peers_.messages_of(peers) + news_.messages_to_set_aside(), messages_.size());
     return moved > 0 ? moved * bytes_to_move + messages_.size() * bytes_to_index : 0;
   };
   const std::size_t bytes = receives_.size() * bytes_per_receive;
@@ -131,12 +131,12 @@ std::size_t Matcher::memory_for_rare(ByteView notice) {
     case ReportKind::standing: {
       const auto standing = read<StandingNotice>(notice);
       const bool may_move_some = standing.quarantine != Cause::none || peers_.has_quarantined();
-      return bytes + (may_move_some ? for_news_of(standing.peer) : 0);
+      return bytes + (may_move_some ? for_news_of(peers_of(standing)) : 0);
     }
-    case ReportKind::discard: return bytes + for_news_of(read<DiscardNotice>(notice).peer);
+    case ReportKind::discard: return bytes + for_news_of(peers_of(read<DiscardNotice>(notice)));
     case ReportKind::orphan: return bytes + for_news_of(read<OrphanNotice>(notice).peer);
     case ReportKind::interruption:
-      return bytes + for_news_of(read<InterruptionNotice>(notice).peer);
+      return bytes + for_news_of(peers_of(read<InterruptionNotice>(notice)));
     default: return bytes;
   }
 }
@@ -356,8 +356,9 @@ void Matcher::start(const wire::EnrollCommand& command) {
   if (members != nullptr && members->is_vacant() && std::exchange(members->watched, false))
     watch_members(command.context);
   contexts_.enroll(command.context, command.peer);
-  const bool brings_loss = command.peer == wire::any_peer ? !peers_.lost().empty()
-                                                          : peers_.lost().contains(command.peer);
+  const bool brings_loss = command.peer == wire::any_peer
+                               ? !peers_.lost().empty()
+                               : peers_.lost().find(command.peer) != nullptr;
   if (brings_loss) news_.fail_hopeless_receives(contexts_[command.context]);
 }
 
@@ -390,6 +391,35 @@ std::uint64_t Matcher::ask_for_echo() {
   return ++echoes_asked_;
 }
 
+/// A notice of several peers is applied to each that has a record, as nothing here is of another.
+template <typename Notice, typename Apply>
+void Matcher::apply_to_each(const Notice& notice, Apply apply) {
+  if (notice.further == 0) return apply(notice);
+  Notice single = notice;
+  single.further = 0;
+  peers_.for_each_of(wire::peers_of(notice), [&](wire::PeerId peer) {
+    single.peer = peer;
+    apply(single);
+  });
+}
+
+void Matcher::apply(const wire::StandingNotice& notice) {
+  apply_to_each(notice, [&](const wire::StandingNotice& single) {
+    if (single.quarantine != Cause::none) stalls_.match_followers_of(single.peer);
+    news_.apply(single);
+    if (single.quarantine != Cause::none) stalls_.stop_awaiting_loans_of(single.peer);
+  });
+  if (notice.further > 0) news_.apply_to_run(notice);
+}
+
+void Matcher::apply(const wire::InterruptionNotice& notice) {
+  apply_to_each(notice, [&](const wire::InterruptionNotice& single) {
+    const std::uint64_t blame = single.blame().packed();
+    for (const Context context : news_.interrupted_by(single))
+      execute(wire::CloseContextsCommand{.first = context, .last = context, .value = blame});
+  });
+}
+
 void Matcher::apply_rare(ByteView record) {
   using namespace wire;
   switch (static_cast<ReportKind>(record.front())) {
@@ -401,21 +431,12 @@ void Matcher::apply_rare(ByteView record) {
     }
     case ReportKind::recall: return sends_.apply(read<RecallNotice>(record));
     case ReportKind::news: return apply(read<NewsNotice>(record));
-    case ReportKind::standing: {
-      const auto notice = read<StandingNotice>(record);
-      if (notice.quarantine != Cause::none) stalls_.match_followers_of(notice.peer);
-      news_.apply(notice);
-      if (notice.quarantine != Cause::none) stalls_.stop_awaiting_loans_of(notice.peer);
-      return;
-    }
-    case ReportKind::discard: return news_.apply(read<DiscardNotice>(record));
+    case ReportKind::standing: return apply(read<StandingNotice>(record));
+    case ReportKind::discard:
+      return apply_to_each(read<DiscardNotice>(record),
+                           [&](const DiscardNotice& single) { news_.apply(single); });
     case ReportKind::orphan: return news_.apply(read<OrphanNotice>(record));
-    case ReportKind::interruption: {
-      const auto notice = read<InterruptionNotice>(record);
-      for (const Context context : news_.interrupted_by(notice))
-        execute(CloseContextsCommand{.first = context, .last = context, .value = notice.blame});
-      return;
-    }
+    case ReportKind::interruption: return apply(read<InterruptionNotice>(record));
     case ReportKind::closed: {
       const auto notice = read<ClosedNotice>(record);
       return close_contexts({notice.context, notice.context, notice.value});

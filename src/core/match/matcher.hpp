@@ -137,6 +137,10 @@ class Matcher {
   void watch_members(Context context);
   std::size_t memory_for_rare(ByteView notice);
   void apply_rare(ByteView record);
+  template <typename Notice, typename Apply>
+  void apply_to_each(const Notice& notice, Apply apply);
+  void apply(const wire::StandingNotice& notice);
+  void apply(const wire::InterruptionNotice& notice);
   void apply(const wire::NewsNotice& notice);
   void apply(const wire::SearchNotice& notice);
   void apply(const wire::EchoNotice& notice);

@@ -96,6 +96,14 @@ void PeerNews::apply(wire::StandingNotice notice) {
   if (notice.is_forgotten == 0) parts_.messages.report_if_drained(parts_.peers[peer]);
 }
 
+void PeerNews::apply_to_run(const wire::StandingNotice& notice) {
+  // It only keeps messages from matching, and the same notice follows the event.
+  if (notice.is_withheld != 0) return;
+  if (notice.loss == Cause::none) settle();
+  parts_.peers.set_run(notice);
+  if (notice.loss != Cause::none) lost_machines_.push_back(notice.peer.machine);
+}
+
 void PeerNews::apply(const wire::DiscardNotice& notice) {
   set_messages_aside();
   if (!parts_.peers.is_quarantined(notice.peer))
@@ -157,6 +165,11 @@ reserve::Vector<Context> PeerNews::interrupted_by(const wire::InterruptionNotice
 
 void PeerNews::settle() {
   set_messages_aside();
+  if (!lost_machines_.empty()) {
+    for (const Context context :
+         parts_.contexts.awaiting_ranks_on(std::exchange(lost_machines_, {})))
+      fail_hopeless_receives(parts_.contexts[context]);
+  }
   if (to_fail_.empty()) return;
   for (const Context context : contexts_awaiting(std::exchange(to_fail_, {})))
     fail_hopeless_receives(parts_.contexts[context]);
@@ -215,11 +228,15 @@ void PeerNews::drop(const ContextQueues& queues, const UnexpectedQueue& queue,
 }
 
 std::optional<Obstacle> PeerNews::loss_of_member(Context context, std::uint64_t order) {
-  for (const wire::PeerId peer : parts_.peers.lost()) {
-    const wire::StandingNotice& standing = parts_.peers[peer].standing;
-    if (parts_.contexts.is_member(context, order, standing)) return Obstacle{standing.loss, peer};
-  }
-  return std::nullopt;
+  std::optional<Obstacle> obstacle;
+  parts_.peers.lost().find_run([&](wire::PeerRange peers, PeerTable::Loss loss) {
+    return std::ranges::any_of(peers.each(), [&](wire::PeerId peer) {
+      if (parts_.contexts.is_member(context, order, peer, loss.is_rank))
+        obstacle = {loss.cause, peer};
+      return obstacle.has_value();
+    });
+  });
+  return obstacle;
 }
 
 std::optional<Obstacle> PeerNews::neglected_sender(ContextQueues& queues,
@@ -287,7 +304,7 @@ void PeerNews::fail_for_neglect(wire::PeerId peer) {
 bool PeerNews::may_be_held_back(wire::PeerId peer, Context context, const PostedReceive& receive) {
   const wire::StandingNotice& standing = parts_.peers[peer].standing;
   return parts_.searcher.is_searching(standing.machine) &&
-         parts_.contexts.is_member(context, receive.order, standing);
+         parts_.contexts.is_member(context, receive.order, peer, standing.is_rank != 0);
 }
 
 reserve::Vector<Context> PeerNews::contexts_awaiting(reserve::Vector<wire::PeerId> peers) {

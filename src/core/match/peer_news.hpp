@@ -23,6 +23,9 @@ class PeerNews {
     return notice.quarantine != Cause::none || notice.obstacle != Cause::none ||
            notice.is_done_sending != 0;
   }
+  /// For several peers, once each of them that has a record has had it by itself.
+  void apply_to_run(const wire::StandingNotice& notice);
+  // These are for one peer.
   void apply(wire::StandingNotice notice);
   void apply(const wire::DiscardNotice& notice);
   void apply(const wire::OrphanNotice& notice);
@@ -74,6 +77,7 @@ class PeerNews {
   reserve::Vector<wire::PeerId> to_set_aside_;
   std::size_t messages_to_set_aside_ = 0;
   reserve::Vector<wire::PeerId> to_fail_;
+  reserve::Vector<wire::MachineId> lost_machines_;  ///< Of the runs that fail wildcards.
 };
 
 }  // namespace orrery::core

@@ -35,57 +35,87 @@ struct Peer {
   bool may_send_more = false;          ///< Whether messages were held back when that standing came.
 };
 
+/// A peer gets a record once a receive or a message has had to do with it. Until then its standing
+/// is kept only in a run, so that the loss of a machine costs the same whatever its size.
 class PeerTable {
  public:
+  struct Loss {
+    Cause cause{};
+    bool is_rank = false;
+    friend bool operator==(Loss, Loss) = default;
+  };
+  template <typename Value>
+  using PeerRuns = Runs<wire::PeerId, Value, reserve::Allocator>;
+
   /// The reference lasts until a peer is added.
   Peer& operator[](wire::PeerId peer) {
     if (peer != recent_name_ || recent_ == nullptr) {
       const auto [entry, is_new] = peers_.try_emplace(peer.packed());
-      if (is_new) entry->second.standing = {.peer = peer, .machine = peer.machine};
+      if (is_new) [[unlikely]] {
+        begin(peer, entry->second);
+      }
       recent_ = &entry->second;
       recent_name_ = peer;
     }
     return *recent_;
   }
   bool is_quarantined(wire::PeerId peer) {
-    return quarantined_ > 0 && (*this)[peer].is_quarantined();
+    return has_quarantined() && (*this)[peer].is_quarantined();
+  }
+  /// Visits those of the peers that have records.
+  template <typename Visit>
+  void for_each_of(wire::PeerRange peers, Visit visit) const {
+    for (const wire::PeerId peer : peers.each()) {
+      if (peers_.contains(peer.packed())) visit(peer);
+    }
   }
 
+  /// For one peer.
   void set(const wire::StandingNotice& standing) {
     Peer& peer = (*this)[standing.peer];
-    quarantined_ -= peer.is_quarantined() ? 1 : 0;
     // The agent takes no lease for a peer that no receive may wait for.
     if (peer.is_quarantined() || peer.standing.obstacle != Cause::none) peer.is_watched = false;
-    if (peer.standing.loss != standing.loss)
-      mark(lost_, standing.peer, standing.loss != Cause::none);
     peer.standing = standing;
     peer.has_asked_about_leave = false;
     mark(done_sending_, standing.peer, standing.is_done_sending != 0);
-    quarantined_ += peer.is_quarantined() ? 1 : 0;
     mark(neglected_, standing.peer, standing.is_neglected != 0);
+    set_run(standing);
     if (standing.is_forgotten == 0 || peer.messages > 0) return;
     peers_.erase(standing.peer.packed());
     recent_ = nullptr;
   }
+  /// It leaves the peers' records alone.
+  void set_run(wire::StandingNotice standing) {
+    const wire::PeerRange peers = wire::peers_of(standing);
+    standing.peer = {};
+    standing.further = 0;
+    standing.quarantine != Cause::none ? quarantined_.assign(peers, standing)
+                                       : quarantined_.erase(peers);
+    standing.loss != Cause::none ? lost_.assign(peers, {standing.loss, standing.is_rank != 0})
+                                 : lost_.erase(peers);
+  }
 
   [[nodiscard]] auto all() const { return peers_ | std::views::values; }
-  [[nodiscard]] std::size_t messages_of(wire::PeerId peer) const {
-    const auto found = peers_.find(peer.packed());
-    return found != peers_.end() ? found->second.messages : 0;
+  [[nodiscard]] std::size_t messages_of(wire::PeerRange peers) const {
+    std::size_t messages = 0;
+    for_each_of(peers, [&](wire::PeerId peer) { messages += peers_.at(peer.packed()).messages; });
+    return messages;
   }
-  [[nodiscard]] bool has_quarantined() const { return quarantined_ > 0; }
+  [[nodiscard]] bool has_quarantined() const { return !quarantined_.empty(); }
   /// Those whose loss fails wildcard receives.
-  [[nodiscard]] const reserve::Set<wire::PeerId>& lost() const { return lost_; }
+  [[nodiscard]] const PeerRuns<Loss>& lost() const { return lost_; }
   [[nodiscard]] const reserve::Set<wire::PeerId>& neglected() const { return neglected_; }
   [[nodiscard]] const reserve::Set<wire::PeerId>& done_sending() const { return done_sending_; }
 
  private:
-  /// The peers of one cut are lost and acknowledged in ascending order.
+  [[gnu::noinline]] void begin(wire::PeerId name, Peer& peer) const {
+    const wire::StandingNotice* standing = quarantined_.find(name);
+    peer.standing = standing != nullptr ? *standing : wire::StandingNotice{.machine = name.machine};
+    peer.standing.peer = name;
+  }
   static void mark(reserve::Set<wire::PeerId>& peers, wire::PeerId peer, bool is_in) {
     if (is_in) {
-      peers.insert(peers.end(), peer);
-    } else if (!peers.empty() && *peers.begin() == peer) {
-      peers.erase(peers.begin());
+      peers.insert(peer);
     } else {
       peers.erase(peer);
     }
@@ -94,8 +124,8 @@ class PeerTable {
   reserve::HashMap<std::uint32_t, Peer> peers_;
   Peer* recent_ = nullptr;
   wire::PeerId recent_name_;
-  std::size_t quarantined_ = 0;
-  reserve::Set<wire::PeerId> lost_;
+  PeerRuns<wire::StandingNotice> quarantined_;  ///< Without their peers.
+  PeerRuns<Loss> lost_;
   reserve::Set<wire::PeerId> neglected_;
   reserve::Set<wire::PeerId> done_sending_;
 };

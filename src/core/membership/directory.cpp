@@ -65,6 +65,24 @@ void Directory::restore_vacancy(wire::MachineId id, const wire::AgentId& agent_i
   vacate((*this)[id]);
 }
 
+wire::PeerRange Directory::alike_from(wire::PeerRange peers) {
+  const auto [id, first] = peers.first;
+  if (peers.size() == 1 || id == self_ || !is_rank(peers.first)) return peers.first;
+  Machine& machine = (*this)[id];
+  // Every endpoint here asks the same.
+  if (!machine.alike || !machine.alike->contains(first)) {
+    const auto folded = [&](wire::Slot slot) {
+      return MemberFolding::fold(slot, machine.members[slot]);
+    };
+    const Member model = folded(first);
+    if (model.state != wire::MemberState::present || model.is_done_sending) return peers.first;
+    wire::Slot last = first;
+    while (is_rank({id, last + 1}) && folded(last + 1) == model) ++last.value;
+    machine.alike = {first, last};
+  }
+  return {peers.first, {id, std::min(peers.last.slot, machine.alike->last)}};
+}
+
 void Directory::meet_whole_job() {
   for (std::size_t distance = 0; distance < job_size(); ++distance) (*this)[after_self(distance)];
 }
@@ -94,10 +112,8 @@ Machine& Directory::make_record(wire::MachineId id, const wire::AgentId& agent_i
 
 /// Ranks count as present from the start: their agent holds messages until they attach.
 void Directory::presume_ranks(Machine& machine) const {
-  for (wire::Slot slot; slot.value < ranks_on(machine.id); ++slot.value) {
-    machine.make_member(slot) = {
-        wire::incarnation_of(machine.agent_id, slot, 0), {}, wire::MemberState::present};
-  }
+  for (wire::Slot slot; slot.value < ranks_on(machine.id); ++slot.value)
+    machine.make_member(slot) = Member::presumed(machine.agent_id, slot, 0);
 }
 
 }  // namespace orrery::core

@@ -217,6 +217,8 @@ struct Machine {
   wire::MachineId id;
   wire::AgentId agent_id;
   Members members;
+  /// What `Directory::alike_from` has last found. Whoever changes a rank's Member resets it.
+  std::optional<SlotRange> alike;
   SlotRuns<wire::MachineId> aliases;  ///< Of the slots that are past their first tenure.
   std::optional<Alias> alias;         ///< If this record is one.
   Link link;
@@ -279,8 +281,13 @@ struct Machine {
   }
   /// Adds the members that are `wanted`.
   template <typename Wanted>
-  void collect_members(std::vector<wire::PeerId>& peers, Wanted wanted) const {
-    for (const wire::Slot slot : members.slots_where(wanted)) peers.push_back({id, slot});
+  void collect_members(std::vector<wire::PeerRange>& peers, Wanted wanted) const {
+    members.for_each_run([&](SlotRange range, const Member& member) {
+      if (!std::invoke(wanted, member)) return;
+      const wire::PeerId first{id, range.first};
+      if (peers.empty() || peers.back().last + 1 != first) peers.emplace_back(first);
+      peers.back().last.slot = range.last;
+    });
   }
   /// The first member that is not known to have died or left.
   [[nodiscard]] std::optional<wire::PeerId> live_member() const {

@@ -33,10 +33,29 @@ struct Member {
   bool is_done_sending = false;  ///< As wire::MemberState::done_sending says.
   /// It has left, and so have all its successors up to this one.
   std::optional<Incarnation> last_leaver;
-  wire::Seniority seniority;  ///< Of a leaver.
+  wire::Seniority seniority;
+
+  /// As the table or an address tells of it. Each restart has begun a new life. So has each stop,
+  /// which only its agent can tell of.
+  static Member presumed(const wire::AgentId& agent, wire::Slot slot, std::uint16_t generation) {
+    return {.incarnation = wire::incarnation_of(agent, slot, generation),
+            .life = {generation},
+            .state = wire::MemberState::present,
+            .seniority = wire::Seniority::under(agent, generation)};
+  }
+  /// The same start and life, with nothing else known of it.
+  [[nodiscard]] Member as_present() const {
+    return {.incarnation = incarnation,
+            .life = life,
+            .state = wire::MemberState::present,
+            .seniority = seniority};
+  }
 
   [[nodiscard]] bool can_be_lost() const {
     return state == wire::MemberState::present && lost == Cause::none && !foretold;
+  }
+  [[nodiscard]] bool is_lost_with_machine() const {
+    return can_be_lost() || (successor_due && lost == Cause::none);
   }
   friend bool operator==(const Member&, const Member&) = default;
 };
@@ -49,7 +68,7 @@ struct MemberFolding {
   static Member fold(wire::Slot slot, const Member& member) { return moved(member, -slot.value); }
   static Member unfold(wire::Slot slot, const Member& member) { return moved(member, slot.value); }
 
- private:
+  /// The like member so many `slots` further on.
   static Member moved(Member member, int slots) {
     if (member.state == wire::MemberState::unknown) return member;
     member.incarnation = wire::in_other_slot(member.incarnation, slots);

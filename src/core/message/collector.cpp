@@ -122,15 +122,16 @@ void Collector::abort(const Endpoint& target) {
   }
 }
 
-void Collector::abort(const Endpoint& target, wire::PeerId source, wire::SequenceNumber first,
+void Collector::abort(const Endpoint& target, wire::PeerRange sources, wire::SequenceNumber first,
                       wire::SequenceNumber last) {
-  const auto found = target.collecting_bytes > 0 ? routes_.find(source.machine) : routes_.end();
+  const wire::MachineId machine = sources.first.machine;
+  const auto found = target.collecting_bytes > 0 ? routes_.find(machine) : routes_.end();
   if (found == routes_.end()) return;
   Route& route = found->second;
   for (auto note = route.notes.lower_bound(first);
        note != route.notes.end() && note->first <= last;) {
-    const bool is_meant =
-        note->second.target == &target && note->second.ticket.source.slot == source.slot;
+    const bool is_meant = note->second.target == &target &&
+                          sources.contains({machine, note->second.ticket.source.slot});
     note = is_meant ? end(route, note, Collection::uncollected) : std::next(note);
   }
 }

@@ -51,7 +51,7 @@ class Collector {
   /// No answer will come from this machine.
   void abort(const Machine& machine);
   void abort(const Endpoint& target);
-  void abort(const Endpoint& target, wire::PeerId source, wire::SequenceNumber first,
+  void abort(const Endpoint& target, wire::PeerRange sources, wire::SequenceNumber first,
              wire::SequenceNumber last);
 
  private:

@@ -73,7 +73,8 @@ class DirectBroker final : public DirectObserver {
   void note_roster(const Machine& machine);
 
   void note_success(wire::MachineId machine, wire::DirectNumber number) override;
-  void note_loss(Endpoint& endpoint, wire::PeerId peer, Cause cause) override;
+  void note_loss(Endpoint& endpoint, wire::PeerRange peers, Cause cause) override;
+  bool connects(Endpoint& endpoint, wire::PeerRange peers) override;
   void note_stop(Endpoint& endpoint) override;
   void note_departure(Endpoint& endpoint) override;
   bool defers_return(Endpoint& endpoint, wire::PeerId peer) override;

@@ -127,10 +127,16 @@ void DirectBroker::note_success(wire::MachineId machine, wire::DirectNumber numb
     connection->confirmed = std::max(connection->confirmed, number.count);
 }
 
-void DirectBroker::note_loss(Endpoint& endpoint, wire::PeerId peer, Cause cause) {
+void DirectBroker::note_loss(Endpoint& endpoint, wire::PeerRange peers, Cause cause) {
   for (Connection* connection : connections_of(endpoint)) {
-    if (connection->peer == peer) lose(*connection, cause);
+    if (peers.contains(connection->peer)) lose(*connection, cause);
   }
+}
+
+bool DirectBroker::connects(Endpoint& endpoint, wire::PeerRange peers) {
+  return std::ranges::any_of(connections_of(endpoint), [&](const Connection* connection) {
+    return peers.contains(connection->peer);
+  });
 }
 
 void DirectBroker::note_stop(Endpoint& endpoint) {

@@ -49,7 +49,7 @@ bool Receiver::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteV
   if (const auto refusal = refusal_of(target, machine, frame)) {
     links_.reply(machine, *refusal);
     if (refusal->cause == Cause::group_broken && !directory_.is_rank(source))
-      (*target)->heard_from.insert(source);
+      (*target)->peers.set(source, &PeerRecord::was_heard, true);
     // A frame that its sender has made void may have answered a search of the present life.
     Endpoint* present = endpoints_.in(frame.target);
     if (present != nullptr && frame.pick != wire::Pick::none)
@@ -180,7 +180,7 @@ void Receiver::pass_on(Endpoint& endpoint, Machine& machine, wire::Arrival& arri
   const wire::PeerId source{machine.id, name.slot};
   if (!endpoint.matcher.is_briefed) parts_.standings.brief(endpoint);
   if (!directory_.is_rank(source) && endpoint.matcher.undrained.insert(name).second) {
-    endpoint.heard_from.insert(source);
+    endpoint.peers.set(source, &PeerRecord::was_heard, true);
     endpoints_.note_acquaintance(endpoint, source);
     endpoint.matcher.known.insert(name.packed());
     if (name != source) parts_.standings.tell(endpoint, source);

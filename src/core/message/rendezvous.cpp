@@ -46,7 +46,8 @@ bool Rendezvous::execute(Endpoint& endpoint, const wire::CollectCommand& command
   if (command.calls_off != 0) {
     const wire::SequenceNumber sequence = command.ticket.sequence;
     if (machine != nullptr)
-      collector_.abort(endpoint, {machine->id, command.ticket.source.slot}, sequence, sequence);
+      collector_.abort(endpoint, wire::PeerId{machine->id, command.ticket.source.slot}, sequence,
+                       sequence);
     return true;
   }
   // The matcher drops a message from before a loss when it reads of that.
@@ -67,7 +68,8 @@ bool Rendezvous::execute(Endpoint& endpoint, const wire::ReleaseCommand& command
   Machine* machine = tickets_.machine_of(endpoint, command.ticket);
   if (machine == nullptr) return true;
   const wire::SequenceNumber sequence = command.ticket.sequence;
-  collector_.abort(endpoint, {machine->id, command.ticket.source.slot}, sequence, sequence);
+  collector_.abort(endpoint, wire::PeerId{machine->id, command.ticket.source.slot}, sequence,
+                   sequence);
   const bool is_delivered = command.cause == Cause::none;
   if (is_delivered) {
     environment_.count_received(Protocol::eager,

@@ -14,14 +14,13 @@ Access needed_for(wire::AccessMode mode) {
 
 /// Whether the owner has had the address of a successor to the peer that this stream speaks for.
 bool has_known_successor(const Endpoint& owner, const Machine& machine, wire::PeerId peer) {
-  const auto named = owner.named_successors.find(peer);
-  if (named != owner.named_successors.end() && peer.slot.value < machine.members.size() &&
-      wire::is_later(named->second, machine.members[peer.slot].incarnation)) {
+  const PeerRecord& record = owner.peers[peer];
+  if (record.named_successor && peer.slot.value < machine.members.size() &&
+      wire::is_later(*record.named_successor, machine.members[peer.slot].incarnation)) {
     return true;
   }
-  if (owner.knows_later_seat_than(machine.agent_id)) return true;
-  const auto later = owner.later_starts.find(peer);
-  return later != owner.later_starts.end() && later->second.succeeds(machine.agent_id);
+  return owner.knows_later_seat_than(machine.agent_id) ||
+         (record.later_start && record.later_start->succeeds(machine.agent_id));
 }
 
 bool is_word(wire::Extent memory) {
@@ -51,15 +50,18 @@ bool AccessResponder::receive(Machine& machine, const wire::AccessFrame& frame, 
   return true;
 }
 
-void AccessResponder::end_accesses(wire::PeerId origin, Endpoint& target, Cause cause) {
-  puller_.end_writes(origin, target, cause);
-  if (pending_.empty()) return;
+void AccessResponder::end_accesses(wire::PeerRange origins, Endpoint& target, Cause cause) {
+  if (pending_.empty() && !puller_.has_transfers_from(origins.first.machine)) return;
   // On `peer_died`, the origin's agent ends the access with the cause for which it has aborted it.
   const bool is_aborted_there = cause != Cause::bad_key && cause != Cause::self_stopped;
-  refuse(
-      target, endpoints_.copies().cancel_accesses(target, *this, origin),
-      [&](PoolIndex token) { return pending_[token].origin == origin; },
-      is_aborted_there ? Cause::peer_died : as_seen_by_peer(cause));
+  for (const wire::PeerId origin : origins.each()) {
+    puller_.end_writes(origin, target, cause);
+    if (pending_.empty()) continue;
+    refuse(
+        target, endpoints_.copies().cancel_accesses(target, *this, origin),
+        [&](PoolIndex token) { return pending_[token].origin == origin; },
+        is_aborted_there ? Cause::peer_died : as_seen_by_peer(cause));
+  }
 }
 
 void AccessResponder::abort(Endpoint& target, Cause cause) {

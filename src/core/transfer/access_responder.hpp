@@ -34,7 +34,7 @@ class AccessResponder final : CopyClient {
 
   /// Comes before the target is told that the origin is lost or has left. From then on, none of the
   /// origin's accesses so far stores anything, unless `Endpoint::has_late_store` says so.
-  void end_accesses(wire::PeerId origin, Endpoint& target, Cause cause);
+  void end_accesses(wire::PeerRange origins, Endpoint& target, Cause cause);
   /// The same for all that wait for an endpoint that has stopped, died or left.
   void abort(Endpoint& target, Cause cause);
   /// The same for all that wait for a region that is being withdrawn.

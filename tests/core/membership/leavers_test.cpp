@@ -20,7 +20,9 @@ TEST(Leavers, AServerForgetsThemButNotOneWhoseMessageWaits) {
   }
   const core::Endpoint& kept = *world.agent(0).engine().endpoints().in(server.id().slot);
   EXPECT_LT(kept.matcher.known.size(), 100);
-  EXPECT_LT(kept.heard_from.size(), 100);
+  EXPECT_LT(std::ranges::count_if(
+                clients, [&](wire::PeerId client) { return kept.peers[client].was_heard; }),
+            100);
   EXPECT_EQ(world.outcome(server.receive(clients[1], {})), Cause::none);
   for (const wire::PeerId client : clients) {
     EXPECT_EQ(world.outcome(server.receive(client, {})), Cause::peer_left);

@@ -233,8 +233,10 @@ void Agent::complete(core::SessionId session, const wire::CompletionReport& repo
 void Agent::announce(core::SessionId session, const wire::PeerReport& report) {
   Process& process = process_of(session);
   const auto made = process.withheld_news.extract(report.serial);
-  process.library().deliver(bytes_of(report), {}, true,
-                            made ? std::optional{made.mapped()} : std::nullopt);
+  for (const wire::PeerId peer : wire::peers_of(report).each()) {
+    process.library().deliver(bytes_of(report.of(peer)), {}, true,
+                              made ? std::optional{made.mapped()} : std::nullopt);
+  }
 }
 
 void Agent::notify(core::SessionId session, ByteView notice, ByteView payload, bool is_urgent) {
