@@ -288,8 +288,9 @@ bool Engine::execute(Endpoint& endpoint, const wire::BreakGroupsCommand& command
 }
 
 bool Engine::execute(Endpoint& endpoint, const wire::AcknowledgeCommand& command) {
-  if (command.peer.slot.value + command.further >= wire::slot_limit) return command.further == 0;
-  quarantines_.acknowledge(endpoint, command);
+  if (command.peer.slot.value + command.further < wire::no_slot.value)
+    quarantines_.acknowledge(endpoint, command);
+  echo(endpoint, command.further);
   return true;
 }
 
@@ -344,14 +345,19 @@ bool Engine::execute(Endpoint& endpoint, const wire::DrainedCommand& command) {
 bool Engine::execute(Endpoint& endpoint, const wire::EchoCommand& command) {
   if (command.at_tick != 0) {
     endpoint.matcher.awaits_tick = true;
-    return true;
+  } else {
+    echo(endpoint, 0);
   }
+  return true;
+}
+
+void Engine::echo(Endpoint& endpoint, std::uint16_t further) {
   standings_.end_news(endpoint);
   const bool at_cap = Backpressure::refuses_any(endpoint) && admission_.is_at_cap(endpoint);
-  endpoints_.notify(
-      endpoint,
-      wire::EchoNotice{.at_cap = at_cap, .envelopes_freed = endpoint.credit.seen.envelopes_freed});
-  return true;
+  endpoints_.notify(endpoint,
+                    wire::EchoNotice{.at_cap = at_cap,
+                                     .further = further,
+                                     .envelopes_freed = endpoint.credit.seen.envelopes_freed});
 }
 
 }  // namespace orrery::core

@@ -302,6 +302,7 @@ class Engine final : LinkObserver {
   bool execute(Endpoint& endpoint, const wire::WatchCommand& command);
   bool execute(Endpoint& endpoint, const wire::DrainedCommand& command);
   bool execute(Endpoint& endpoint, const wire::EchoCommand& command);
+  void echo(Endpoint& endpoint, std::uint16_t further);
   bool matchers_command(Endpoint& endpoint, wire::CommandKind kind, ByteView record);
 
   // frames.cpp

@@ -44,13 +44,42 @@ void remember_leaver(SlotState& seat) {
   leavers.push_back(leaver);
 }
 
-void write_run(Stream& stream, SlotRange range, wire::MemberFrame frame) {
-  for (; range.first <= range.last; range.first = frame.slot + (frame.slots_alike + 1)) {
-    frame.slot = range.first;
-    frame.slots_alike = std::min<std::size_t>(range.size() - 1, wire::slots_alike_limit);
-    stream.append(frame);
+/// Writes one frame for consecutive slots that are alike.
+class RosterWriter {
+ public:
+  explicit RosterWriter(Stream& stream) : stream_(stream) {}
+
+  void add(SlotRange range, wire::MemberFrame frame) {
+    frame.slot = {};
+    if (range_ && range_->last + 1 == range.first && frame == frame_) {
+      range_->last = range.last;
+      return;
+    }
+    flush();
+    range_ = range;
+    frame_ = frame;
   }
-}
+  template <typename Frame>
+  void append(const Frame& frame) {
+    flush();
+    stream_.append(frame);
+  }
+
+ private:
+  void flush() {
+    if (!range_) return;
+    for (SlotRange rest = *std::exchange(range_, std::nullopt); rest.first <= rest.last;
+         rest.first = frame_.slot + (frame_.slots_alike + 1)) {
+      frame_.slot = rest.first;
+      frame_.slots_alike = std::min<std::size_t>(rest.size() - 1, wire::slots_alike_limit);
+      stream_.append(frame_);
+    }
+  }
+
+  Stream& stream_;
+  std::optional<SlotRange> range_;
+  wire::MemberFrame frame_;
+};
 
 bool has_late_store_from(const Endpoint& endpoint, wire::MachineId machine) {
   return endpoint.has_late_store([&](wire::PeerId writer) { return writer.machine == machine; });
@@ -293,28 +322,28 @@ void RankLifecycle::note_pause(const wire::RankPause& pause) {
 
 void RankLifecycle::write_roster(Machine& machine) {
   Stream& stream = links_.stream_to(machine);
+  RosterWriter roster(stream);
   // An endpoint that is amid its leave may have to be left out, so its seat must be in no run.
   for (const auto& leaver : departing_) endpoints_.seat_of(*leaver);
   endpoints_.seats().for_each_run([&](SlotRange range, const SlotState& seat) {
     if (seat.death_notice &&
         !wire::is_start_under(directory_.self().agent_id, seat.death_notice->incarnation))
-      stream.append(*seat.death_notice);
+      roster.append(*seat.death_notice);
     if (seat.awaited && seat.member.state == MemberState::present) return;
-    const auto tell = [&](const wire::MemberFrame& frame) { stream.append(as_told(seat, frame)); };
-    for (const wire::LastWordFrame& word : seat.last_words) stream.append(word);
+    for (const wire::LastWordFrame& word : seat.last_words) roster.append(word);
     // A machine that had no link when a rank left would take its successor for news of a death.
-    std::ranges::for_each(seat.earlier_leavers, tell);
+    for (const wire::MemberFrame& frame : seat.earlier_leavers) roster.append(as_told(seat, frame));
     if (seat.endpoint) seat.endpoint->told_of_last_send.erase(machine.id);
-    if (range.size() > 1) return write_run(stream, range, as_told(seat, seat.member));
+    if (range.size() > 1) return roster.add(range, as_told(seat, seat.member));
     Endpoint* back =
         seat.member.state == MemberState::present ? seat.endpoint.get() : leaver_of(seat);
     if (back != nullptr && has_late_store_from(*back, machine.id)) {
       back->untold_of_return.insert(machine.id);
     } else {
-      tell(seat.member);
+      roster.add(range, as_told(seat, seat.member));
     }
   });
-  stream.append(wire::RosterFrame{});
+  roster.append(wire::RosterFrame{});
   machine.link.introduced_at = stream.end();
 }
 

@@ -92,7 +92,7 @@ void Matcher::execute(const wire::CloseContextsCommand& command) {
 
 void Matcher::execute(const wire::AcknowledgeCommand& command) {
   output_.submit(command);
-  echo_awaited_ = ask_for_echo();
+  echo_awaited_ = echoes_asked_ += 1 + command.further;
 }
 
 void Matcher::execute(const wire::StopReceivingCommand& command) {
@@ -471,7 +471,7 @@ void Matcher::apply(const wire::SearchNotice& notice) {
 
 void Matcher::apply(const wire::EchoNotice& notice) {
   if (notice.at_tick != 0) return searcher_.tick();
-  release_cancels(++echoes_heard_);
+  release_cancels(echoes_heard_ += 1 + notice.further);
   // The agent has counted the messages that were on their way here, which receives may have taken.
   const bool at_cap = notice.at_cap != 0 && notice.envelopes_freed == credits_.envelopes_freed();
   start_deferred(at_cap ? Cause::envelope_limit : Cause::no_message);

@@ -23,6 +23,18 @@ void CommandWriter::wake_agent(ipc::AgentState from) {
 void CommandWriter::abandon() {
   close();
   queued_ = {};
+  acknowledgements_ = {};
+}
+
+void CommandWriter::note_echo() {
+  acknowledgements_.note_echo();
+  if (is_closed_ || !acknowledgements_.is_holding()) return;
+  release_acknowledgements();
+  wake_agent();
+}
+
+void CommandWriter::release_acknowledgements() {
+  put(bytes_of(acknowledgements_.take().value()), {});
 }
 
 void CommandWriter::start_over() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/descriptor.hpp"
+#include "core/match/acknowledgement_run.hpp"
 #include "core/match/pair_rings.hpp"
 #include "ipc/channel.hpp"
 #include "ipc/ring_backlog.hpp"
@@ -18,6 +19,7 @@ class CommandWriter {
 
   /// Whether a command of that length would go straight into the ring.
   bool has_room(std::size_t length) {
+    if (acknowledgements_.is_holding()) length += cache_line_bytes;
     return (queued_.empty() || flush()) && ring_.has_room(length);
   }
   [[nodiscard]] bool has_unread() const {
@@ -27,13 +29,16 @@ class CommandWriter {
 
   /// It allocates only if there is no room.
   void write(ByteView command, ByteView payload = {}) {
-    if (is_closed_) return;
-    if (!queued_.empty() || !ring_.write_bytes(command, payload)) [[unlikely]] {
-      queue(command, payload);
+    if (is_closed_ || acknowledgements_.holds(command)) return;
+    if (acknowledgements_.is_holding()) [[unlikely]] {
+      release_acknowledgements();
     }
+    put(command, payload);
     if (pairs_ != nullptr) pairs_->note_command(command);
     wake_agent();
   }
+  /// For every EchoNotice.
+  void note_echo();
   /// They are told of each command from now on, unless they are null.
   void show_commands_to(core::PairRings* pairs) { pairs_ = pairs; }
   /// Moves queued commands into the ring. False if some are left.
@@ -49,7 +54,13 @@ class CommandWriter {
   void start_over();
 
  private:
+  void put(ByteView command, ByteView payload) {
+    if (!queued_.empty() || !ring_.write_bytes(command, payload)) [[unlikely]] {
+      queue(command, payload);
+    }
+  }
   void queue(ByteView command, ByteView payload);
+  void release_acknowledgements();
 
   ipc::Channel& channel_;
   ipc::CommandFlag& flag_;
@@ -58,6 +69,7 @@ class CommandWriter {
   core::PairRings* pairs_ = nullptr;
   bool is_closed_ = false;
   ipc::RingBacklog queued_;
+  core::AcknowledgementRun acknowledgements_;
 };
 
 }  // namespace orrery::rank

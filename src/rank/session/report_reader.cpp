@@ -216,6 +216,7 @@ bool ReportReader::take_record(ByteView record) {
   const auto kind = static_cast<wire::ReportKind>(record.front());
   if (kind == wire::ReportKind::closed || kind == wire::ReportKind::interruption)
     has_heard_of_closing_ = true;
+  if (kind == wire::ReportKind::echo) commands_.note_echo();
   if (kind == wire::ReportKind::closed) [[unlikely]] {
     ByteView notice = record;
     note_farewell(take<wire::ClosedNotice>(notice).value().context);

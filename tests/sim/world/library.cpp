@@ -112,7 +112,10 @@ void Library::submit(ByteView command) {
   if (!process_.is_attaching()) pairs_.rings().note_command(command);
   Record record = record_of(command);
   if (world_.tamper_with_command) world_.tamper_with_command(process_, record);
-  commands_.push_back({std::move(record)});
+  if (record.empty() || !acknowledgements_.holds(record)) {
+    release_acknowledgements();
+    commands_.push_back({std::move(record)});
+  }
   if (std::exchange(gives_commands_soon_, true)) return;
   const Duration longest = std::min(world_.rank_delay, 4 * waking_time);
   world_.timeline.after(longest > 0ns ? world_.random().between(0ns, longest) : 0ns, [this] {
@@ -127,7 +130,12 @@ void Library::fetch(const wire::FetchCommand& command) {
   submit(bytes_of(fetch));
 }
 
+void Library::release_acknowledgements() {
+  if (const auto held = acknowledgements_.take()) commands_.push_back({record_of(bytes_of(*held))});
+}
+
 bool Library::give_commands() {
+  release_acknowledgements();
   const bool had_some = !commands_.empty();
   while (!commands_.empty()) {
     const Command command = std::move(commands_.front());
@@ -135,6 +143,7 @@ bool Library::give_commands() {
     if (command.action) command.action();
     if (!command.record.empty() && !process_.released)
       process_.agent().execute(process_, command.record);
+    if (commands_.empty()) release_acknowledgements();
   }
   return had_some;
 }

@@ -4,6 +4,7 @@
 // reads none. Without a delay, each is acted on as soon as the code that wrote it allows.
 #pragma once
 
+#include "core/match/acknowledgement_run.hpp"
 #include "core/match/matcher.hpp"
 #include "sim/world/direct.hpp"
 #include "sim/world/operation.hpp"
@@ -96,6 +97,7 @@ class Library final : core::MatcherHost {
   void show(const Report& report);
   /// Adds a copy's time to each stop that is over, and whose reports still wait.
   void charge_backlog(const std::vector<std::pair<Instant, Instant>>& absences, Duration time);
+  void release_acknowledgements();
   void begin_copy();
   void finish_waiting();
   void end_copy();
@@ -107,6 +109,7 @@ class Library final : core::MatcherHost {
   Direct direct_{world_, process_};
   std::deque<Report> reports_;
   std::deque<Command> commands_;
+  core::AcknowledgementRun acknowledgements_;
   std::optional<Moment> notice_made_;  ///< Of the one that the matcher is being given.
   bool has_no_way_back_ = false;       ///< Of that notice's payload.
   std::optional<Moment> last_read_;    ///< When the last notice that it has had was made.
