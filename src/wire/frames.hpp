@@ -270,6 +270,10 @@ struct MemberFrame {
   std::uint8_t failed_for_good = 0;
   /// In a roster: the same goes for so many slots after this one, up to `slots_alike_limit`.
   std::uint16_t slots_alike = 0;
+  /// For `left_under_predecessor`: how many agents ago that was, and which start it was that left,
+  /// as that would be in slot 0.
+  std::uint16_t agents_since = 0;
+  Incarnation leaver;
 
   friend bool operator==(const MemberFrame&, const MemberFrame&) = default;
 };

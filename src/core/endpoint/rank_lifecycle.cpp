@@ -23,6 +23,14 @@ wire::MemberFrame as_told(const SlotState& seat, wire::MemberFrame frame) {
   return frame;
 }
 
+void name_leaver(wire::MemberFrame& frame, Incarnation leaver, Directory& directory) {
+  frame.leaver = wire::in_other_slot(leaver, -frame.slot.value);
+  for (const wire::AgentId& agent : directory.predecessors()) {
+    if (wire::is_start_under(agent, leaver))
+      frame.agents_since = directory.self().agent_id.replacements - agent.replacements;
+  }
+}
+
 wire::DeathNoticeFrame death_notice_of(const wire::AgentId& agent,
                                        const wire::MemberFrame& member) {
   return {.slot = member.slot,
@@ -124,6 +132,7 @@ void RankLifecycle::inherit(const wire::LedgerLine& line) {
     endpoints_.vacate(seat);
     // The launcher may have announced a restart to the agent that died.
     seat.restart_expected = seat.left_under_predecessor = line.state == MemberState::left;
+    if (seat.left_under_predecessor) name_leaver(seat.member, line.incarnation, directory_);
     if (seat.left_under_predecessor && directory_.is_large_job()) {
       if (!directory_.is_rank(line.peer)) {
         directory_.self().departures.note_tenure({slot, slot}, line.generation);

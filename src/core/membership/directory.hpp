@@ -47,10 +47,12 @@ class Directory {
   [[nodiscard]] std::size_t names() const { return machines_.size(); }
   [[nodiscard]] std::size_t vacancies() const { return vacancies_.size(); }
   [[nodiscard]] const std::deque<wire::MachineId>& vacant_names() const { return vacancies_; }
-  void add_predecessor(Incarnation agent) { predecessors_.push_back(agent); }
+  void add_predecessor(const wire::AgentId& agent) { predecessors_.push_back(agent); }
+  [[nodiscard]] const std::vector<wire::AgentId>& predecessors() const { return predecessors_; }
   /// Whether it is this agent, or an earlier one with the same ledger.
   [[nodiscard]] bool is_of_this_post(Incarnation agent) {
-    return agent == self().agent_id.incarnation || std::ranges::count(predecessors_, agent) > 0;
+    return agent == self().agent_id.incarnation ||
+           std::ranges::count(predecessors_, agent, &wire::AgentId::incarnation) > 0;
   }
 
   /// Null unless the peer is known to exist, or to have existed.
@@ -164,7 +166,7 @@ class Directory {
   absl::flat_hash_map<std::tuple<std::uint64_t, std::uint16_t, Duration::rep>, wire::MachineId>
       strangers_;
   std::deque<wire::MachineId> vacancies_;
-  std::vector<Incarnation> predecessors_;
+  std::vector<wire::AgentId> predecessors_;
   std::map<Alias, wire::MachineId> aliases_;
 };
 

@@ -9,7 +9,7 @@ using wire::MemberState;
 std::vector<LedgerLine> Ledger::open(std::span<const LedgerLine> lines) {
   for (const LedgerLine& line : lines) {
     if (line.kind == LedgerKind::start) {
-      directory_.add_predecessor(line.agent_id.incarnation);
+      directory_.add_predecessor(line.agent_id);
     } else if (line.kind == LedgerKind::machine) {
       directory_.restore(line.peer.machine, line.agent_id);
     } else if (line.kind == LedgerKind::alias) {

@@ -65,9 +65,9 @@ class Join {
   }
 
   void operator()(fact::Vacated vacated) {
-    // The messages of a leaver whose agent was replaced before it was heard of have been dropped.
-    const bool is_whole =
-        !member_.vouched || wire::is_start_under(where_.agent, member_.incarnation);
+    // A start under an earlier agent may have died with that. If it has left, unheard of, then its
+    // messages have been dropped.
+    const bool is_whole = wire::is_start_under(where_.agent, member_.incarnation);
     if (vacated.has_left && is_whole && member_.state != MemberState::dead) {
       Member leaver = member_.as_present();
       leaver.state = MemberState::left;
@@ -220,27 +220,33 @@ class Join {
     note_last_leaver(last);
   }
 
-  /// No new incarnation has come of it, so nobody must be told of a restart.
+  /// The speaker's own first start in that slot never was, so nobody must be told of its return.
   void take_inherited_leave(const wire::MemberFrame& frame) {
-    Member told = start(where_.agent, frame.generation);
+    Member first = start(where_.agent, frame.generation);
     if (member_.state == MemberState::unknown ||
-        wire::is_later(member_.incarnation, told.incarnation))
+        wire::is_later(member_.incarnation, first.incarnation))
       return;
+    first.life = {};
+    first.state = MemberState::dead;
     // A machine that has had a link, and yet missed the leave, has dropped the leaver's messages.
-    if (member_.state != MemberState::left) {
-      told.life = {};
-      told.state = MemberState::dead;
-      if (!member_.vouched) {
-        told = {.incarnation = member_.incarnation,
-                .life = member_.life,
-                .state = MemberState::left,
-                .seniority = wire::seniority_of(where_.agent, member_.incarnation)};
-      }
-      become(told);
-    }
+    if (member_.state != MemberState::left) become(member_.vouched ? first : leaver_in(frame));
     // The new agent may not know of a restart that was announced to its predecessor.
     if (member_.state == MemberState::left && frame.successor_due != 0) expect_successor(true);
     note_last_leaver(frame.generation);
+  }
+
+  /// A leave counts only for the start that made it, so an earlier one here has ended otherwise. A
+  /// later one is only presumed from a table, and stands for the leaver.
+  [[nodiscard]] Member leaver_in(const wire::MemberFrame& frame) const {
+    const Incarnation leaver = wire::in_other_slot(frame.leaver, where_.slot.value);
+    const wire::Seniority its_agent{where_.agent.seated_at,
+                                    where_.agent.replacements - frame.agents_since};
+    const bool is_later =
+        wire::is_later(leaver, member_.incarnation) || member_.seniority < its_agent;
+    return {.incarnation = is_later ? leaver : member_.incarnation,
+            .life = member_.life,
+            .state = MemberState::left,
+            .seniority = wire::Seniority::under(where_.agent, 0)};
   }
 
   Member& member_;

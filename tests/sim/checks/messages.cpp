@@ -124,6 +124,10 @@ void MessageCheck::announced(Process& process, const wire::PeerReport& report) {
 void MessageCheck::check_return(Process& process, const wire::PeerReport& report) {
   const Site site = world_.agent_named(process.agent(), report.peer.machine).site();
   const wire::Slot slot = report.peer.slot;
+  const core::Member* member =
+      process.agent().alive() ? process.agent().engine().directory().find(report.peer) : nullptr;
+  const bool is_taken_for_leaver = member != nullptr && member->state == wire::MemberState::left &&
+                                   member->incarnation == report.incarnation;
   std::vector<Incarnation> starts;
   for (const Agent& agent : world_.agents) {
     if (agent.site() != site) continue;
@@ -138,6 +142,11 @@ void MessageCheck::check_return(Process& process, const wire::PeerReport& report
     starts.push_back(first);
     for (const Process* other : agent.processes()) {
       if (other->id().slot != slot) continue;
+      world_.timeline.require(!is_taken_for_leaver || other->is_attaching() ||
+                                  other->incarnation() != report.incarnation ||
+                                  other->leave_operation != nullptr,
+                              "promise 1: {} was told that {} is back as a leaver, which has died",
+                              process, report.peer);
       starts.push_back(other->is_attaching() ? wire::successor_of(starts.back())
                                              : other->incarnation());
     }
