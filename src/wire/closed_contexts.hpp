@@ -32,6 +32,10 @@ class BasicClosedContexts {
     insert(run);
   }
 
+  void close_all_of(const BasicClosedContexts& other) {
+    for (const auto& [last, run] : other.by_last_) close(run);
+  }
+
   [[nodiscard]] std::optional<std::uint64_t> find(Context context) const {
     const auto run = first_from(context);
     return run && run->first <= context ? std::optional{run->value} : std::nullopt;

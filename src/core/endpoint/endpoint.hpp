@@ -81,7 +81,8 @@ struct Endpoint {
   [[nodiscard]] std::optional<std::uint64_t> breakage(Context context,
                                                       wire::Fingerprint group) const {
     if (const auto culprit = broken_groups.find(group, context)) return culprit->value;
-    return closed.find(context);
+    const auto blame = closed.find(context);
+    return blame ? blame : closed_at_predecessors.find(context);
   }
 
   /// Null unless there is one. It lasts until a record changes.
@@ -121,7 +122,9 @@ struct Endpoint {
   std::size_t unfinished = 0;  ///< Requests and regions: what may still touch its memory.
 
   wire::ClosedContexts closed;
-  wire::BrokenGroups broken_groups;
+  /// Its matcher knows nothing of these, so they only answer the sends and questions of members.
+  wire::ClosedContexts closed_at_predecessors;
+  wire::BrokenGroups broken_groups;  ///< Those of a rank's predecessors too.
   Farewells farewells;
   std::map<Context, ContextMembers> members;
   MachineSet unenrolled;  ///< Those that it has been given names on, for a group that is to come.

@@ -74,10 +74,17 @@ class Endpoints final : CopyClient {
   void fill(SlotState& seat) {
     const wire::Slot slot = seat.member.slot;
     seat.endpoint = std::make_unique<Endpoint>(wire::PeerId{directory_.self().id, slot});
+    seat.endpoint->closed_at_predecessors = std::exchange(seat.closed, {});
+    seat.endpoint->broken_groups = std::exchange(seat.broken_groups, {});
     filled_.insert(std::ranges::upper_bound(filled_, slot), slot);
   }
   std::unique_ptr<Endpoint> vacate(SlotState& seat) {
     std::erase(filled_, seat.member.slot);
+    if (const Endpoint& last = *seat.endpoint; directory_.is_rank(last.id)) {
+      seat.closed = last.closed_at_predecessors;
+      seat.closed.close_all_of(last.closed);
+      seat.broken_groups = last.broken_groups;
+    }
     return std::move(seat.endpoint);
   }
 

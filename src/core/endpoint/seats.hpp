@@ -23,6 +23,9 @@ struct SlotState {
   /// It follows the last process that lived to the end of its leave. Addresses carry it.
   std::uint16_t generation_after_leave = 0;
   RankLiveness liveness;
+  /// For a rank's successor. Every member that knew of these failures may have been replaced.
+  wire::ClosedContexts closed;
+  wire::BrokenGroups broken_groups;
 
   /// The incarnation that had the slot under an earlier agent, if any did.
   std::optional<Incarnation> former;
@@ -47,7 +50,7 @@ struct SeatFolding {
 
   static bool is_at_rest(const SlotState& seat) {
     return !seat.endpoint && seat.earlier_leavers.empty() && !seat.death_notice &&
-           seat.last_words.empty();
+           seat.last_words.empty() && !seat.closed.first_from({}) && seat.broken_groups.empty();
   }
   static Folded fold(wire::Slot slot, const SlotState& seat) {
     Folded folded{seat.member, seat.restart_expected, seat.generation_after_leave, seat.former,

@@ -56,7 +56,8 @@ void FailureHandler::notice_farewell() {
 }
 
 /// Only receives hear a farewell, and a send that the envelope cap holds back may never end. So a
-/// member that waits for a send asks its own agent too.
+/// member that waits for a send asks its own agent too. So does a successor, whose agent keeps what
+/// had failed at its predecessors.
 void FailureHandler::ask_now_and_then(Rank partner, bool is_sending) {
   for (const RequestState* question : {at_self_.get(), at_other_.get(), at_third_.get()}) {
     if (!has_found_closed(question)) continue;
@@ -71,7 +72,7 @@ void FailureHandler::ask_now_and_then(Rank partner, bool is_sending) {
     if (!question || question->finished() || question->peer != member)
       question.reset(&group_.try_context(group_.collective_context(), member));
   };
-  if (is_sending) ask(at_self_, group_.self());
+  if (is_sending || group_.session().is_successor()) ask(at_self_, group_.self());
   ask(at_other_, partner);
   ++times_asked_;
   if (const Rank third = third_to_ask(); third != no_rank && third != partner)
