@@ -91,7 +91,7 @@ bool PeerFailures::learn(PeerRange peers, const Fact& fact) {
   return !joined.events.empty();
 }
 
-/// Only ranks that are present come in runs, and those are only lost, settled or back.
+/// Only peers that are present come in runs, and those are only lost, settled or back.
 void PeerFailures::act_on(PeerRange peers, const MemberEvent& event) {
   using enum MemberEvent::Kind;
   const wire::PeerId peer = peers.first;

@@ -172,7 +172,11 @@ void Quarantines::quarantine_from_all(Endpoint& endpoint, Cause cause) {
 
 void Quarantines::report_return(Endpoint& endpoint, PeerRange peers, bool follows_leave) {
   endpoints_.for_each_quarantined(endpoint, peers, [&](PeerRange run) {
-    if (is_back(endpoint.peers[run.first], run.first)) note_return(endpoint, run, follows_leave);
+    if (!is_back(endpoint.peers[run.first], run.first)) return;
+    // A return says whether the provider knows the peer.
+    if (directory_.is_rank(run.first) || !endpoint.members.contains(wire::fabric_tagged_context))
+      return note_return(endpoint, run, follows_leave);
+    for (const wire::PeerId peer : run.each()) note_return(endpoint, peer, follows_leave);
   });
 }
 
@@ -234,8 +238,13 @@ void Quarantines::reconcile(Endpoint& endpoint, PeerRange peers) {
 }
 
 void Quarantines::acknowledge(Endpoint& endpoint, const wire::AcknowledgeCommand& command) {
-  endpoints_.for_each_quarantined(endpoint, wire::peers_of(command),
-                                  [&](PeerRange peers) { acknowledge(endpoint, peers, command); });
+  const auto acknowledge_run = [&](PeerRange peers) { acknowledge(endpoint, peers, command); };
+  if (directory_.is_rank(command.peer) || directory_.aliases().empty())
+    return endpoints_.for_each_quarantined(endpoint, wire::peers_of(command), acknowledge_run);
+  // Some of the slots may have passed to others since the report.
+  const wire::PeerId first = directory_.name_of(command.peer);
+  for (const wire::PeerId name : PeerRange(first, first + command.further).each())
+    endpoints_.for_each_quarantined(endpoint, directory_.peer_named(name), acknowledge_run);
 }
 
 void Quarantines::acknowledge(Endpoint& endpoint, PeerRange peers,

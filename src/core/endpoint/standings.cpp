@@ -19,6 +19,11 @@ void Standings::tell(Endpoint& endpoint, wire::PeerRange peers, Occasion occasio
   MatcherLink& matcher = endpoint.matcher;
   if (!matcher.is_briefed) return;
   wire::StandingNotice standing = standing_of(endpoint, peer);
+  // The matcher needs a record of each peer whose return is neglected.
+  if (standing.is_neglected != 0 && peers.size() > 1) {
+    for (const wire::PeerId one : peers.each()) tell(endpoint, one, occasion);
+    return;
+  }
   const bool is_withheld = standing.obstacle != Cause::none &&
                            endpoints_.would_withhold(endpoint, peer, standing.obstacle);
   if (is_withheld) matcher.withheld.insert(standing.peer);

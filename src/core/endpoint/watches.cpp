@@ -69,6 +69,7 @@ bool Watches::watch_by_news(wire::PeerId peer) {
   Member* member = directory_.is_announced(peer) ? directory_.find(peer) : nullptr;
   if (member == nullptr || !directory_.is_untroubled(peer, *member)) return false;
   member->watched_by_news = true;
+  directory_[peer.machine].alike.reset();
   return true;
 }
 

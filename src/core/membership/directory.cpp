@@ -67,17 +67,22 @@ void Directory::restore_vacancy(wire::MachineId id, const wire::AgentId& agent_i
 
 wire::PeerRange Directory::alike_from(wire::PeerRange peers) {
   const auto [id, first] = peers.first;
-  if (peers.size() == 1 || id == self_ || !is_rank(peers.first)) return peers.first;
+  if (peers.size() == 1 || id == self_ || find(peers.first) == nullptr) return peers.first;
   Machine& machine = (*this)[id];
+  const bool are_ranks = is_rank(peers.first);
+  // The names of endpoints in slots that have been used again need not be consecutive.
+  if (!are_ranks && (machine.alias || !machine.aliases.empty())) return peers.first;
   // Every endpoint here asks the same.
   if (!machine.alike || !machine.alike->contains(first)) {
     const auto folded = [&](wire::Slot slot) {
       return MemberFolding::fold(slot, machine.members[slot]);
     };
     const Member model = folded(first);
-    if (model.state != wire::MemberState::present || model.is_done_sending) return peers.first;
+    if (model.state != wire::MemberState::present || model.is_done_sending || model.foretold)
+      return peers.first;
+    const std::size_t end = are_ranks ? ranks_on(id) : machine.members.size();
     wire::Slot last = first;
-    while (is_rank({id, last + 1}) && folded(last + 1) == model) ++last.value;
+    while (last.value + 1U < end && folded(last + 1) == model) ++last.value;
     machine.alike = {first, last};
   }
   return {peers.first, {id, std::min(peers.last.slot, machine.alike->last)}};

@@ -64,8 +64,8 @@ class Directory {
     return member.state != wire::MemberState::unknown ? &member : nullptr;
   }
 
-  /// The longest start of the range whose peers differ only by their slots. Only ranks of other
-  /// machines that are present and not leaving count as alike, so that is often just the first.
+  /// The longest start of the range whose peers differ only by their slots. Only endpoints of
+  /// other machines that are present and not leaving count as alike, so that may be just the first.
   wire::PeerRange alike_from(wire::PeerRange peers);
 
   // Aliases (aliases.cpp).

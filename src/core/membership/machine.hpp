@@ -217,7 +217,7 @@ struct Machine {
   wire::MachineId id;
   wire::AgentId agent_id;
   Members members;
-  /// What `Directory::alike_from` has last found. Whoever changes a rank's Member resets it.
+  /// What `Directory::alike_from` has last found. Whoever changes a Member resets it.
   std::optional<SlotRange> alike;
   SlotRuns<wire::MachineId> aliases;  ///< Of the slots that are past their first tenure.
   std::optional<Alias> alias;         ///< If this record is one.
