@@ -30,6 +30,9 @@ struct Range {
 template <typename Key, typename Value, template <typename> typename Allocator = std::allocator>
 class Runs {
  public:
+  Runs() = default;
+  explicit Runs(const Allocator<Key>& allocator) : runs_(allocator) {}
+
   [[nodiscard]] bool empty() const { return runs_.empty(); }
   [[nodiscard]] std::size_t run_count() const { return runs_.size(); }
 
@@ -63,6 +66,7 @@ class Runs {
     }
   }
 
+  void clear() { runs_.clear(); }
   void erase(Range<Key> range) {
     auto run = runs_.lower_bound(range.first);
     if (run != runs_.end() && run->second.first < range.first) {

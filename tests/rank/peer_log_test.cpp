@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace orrery::rank {
 namespace {
 
@@ -34,6 +36,47 @@ class PeerLogTest : public testing::Test {
   RankTable members;
   std::uint32_t serial = 0;
 };
+
+/// Each report is given as a run to one log, and peer by peer to another.
+TEST(PeerLog, TellsTheSameOfARunAsOfItsPeers) {
+  std::minstd_rand random(1);
+  const auto below = [&](int limit) { return static_cast<int>(random() % limit); };
+  const auto fields = [](const PeerEvent& event) {
+    return std::tuple(event.change, event.cause, event.rank.value, event.incarnation.value,
+                      event.peer, event.serial);
+  };
+  RankTable members;
+  for (const std::uint32_t peer : {1, 4, 5, 7}) members.append(wire::PeerId::unpack(peer));
+  PeerLog runs;
+  PeerLog singles;
+  for (std::uint32_t serial = 1; serial < 20'000; ++serial) {
+    if (below(500) == 0) {
+      runs.start_over();
+      singles.start_over();
+    }
+    const int first = below(8);
+    const int further = below(8 - first);
+    PeerEvent event{
+        .change = std::array{lost, lost, resumed, restarted}[below(4)],
+        .cause = std::array{Cause::peer_died, Cause::peer_left, Cause::agent_lost}[below(3)],
+        .rank = {100 + first},
+        .incarnation = {(below(2) + 1U) * 0x10000U + first},
+        .peer = static_cast<std::uint32_t>(first),
+        .serial = serial};
+    runs.record(event, false, false, further);
+    for (int left = further; left >= 0;
+         --left, ++event.peer, ++event.rank.value, ++event.incarnation.value)
+      singles.record(event);
+    for (int left = below(6); left > 0 && singles.has_events(); --left) {
+      const PeerEvent taken = singles.take_event().value();
+      ASSERT_EQ(fields(runs.take_event().value()), fields(taken));
+      if (below(4) == 0) continue;
+      ASSERT_EQ(runs.acknowledge(taken), singles.acknowledge(taken));
+    }
+    ASSERT_EQ(runs.has_events(), singles.has_events());
+    ASSERT_EQ(runs.lost_member(members, runs.now()), singles.lost_member(members, singles.now()));
+  }
+}
 
 TEST_F(PeerLogTest, PointsToTheEndOfALossThatWasLostHereLast) {
   EXPECT_FALSE(points_to_witness(Rank{0}, Rank{2}));

@@ -40,7 +40,7 @@ class Contexts {
   [[nodiscard]] reserve::Vector<Context> concerning(std::span<const wire::PeerId> peers) const {
     return index_.concerning(peers);
   }
-  [[nodiscard]] reserve::Vector<Context> awaiting_ranks_on(
+  [[nodiscard]] reserve::Vector<Context> awaiting_peers_on(
       reserve::Vector<wire::MachineId> machines) const {
     machines.push_back(wire::any_peer.machine);
     return index_.concerning(machines);

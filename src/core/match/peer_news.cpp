@@ -167,7 +167,7 @@ void PeerNews::settle() {
   set_messages_aside();
   if (!lost_machines_.empty()) {
     for (const Context context :
-         parts_.contexts.awaiting_ranks_on(std::exchange(lost_machines_, {})))
+         parts_.contexts.awaiting_peers_on(std::exchange(lost_machines_, {})))
       fail_hopeless_receives(parts_.contexts[context]);
   }
   if (to_fail_.empty()) return;

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "base/cursor_map.hpp"
+#include "base/runs.hpp"
 #include "base/time.hpp"
 #include "orrery/orrery.hpp"
 #include "rank/memory/node_reserve.hpp"
@@ -13,22 +13,25 @@
 namespace orrery::rank {
 
 /// What one agent has reported of lost peers. It holds at most three events for each of them.
+/// Peers that one report has told of share their records, and an event is made as it is taken.
 ///
 /// Only the library can know which incarnation of a peer the application is in good standing with
 /// when an agent dies. So that is kept across agents, and a new agent's reports are judged by it.
 class PeerLog {
  public:
-  /// Orders the events, from 1.
+  /// Orders the reports, from 1.
   using Stamp = std::uint64_t;
 
   /// Events come unasked, so no call could be refused for them. For that many peers and some more,
   /// there is room even when the heap has none.
   explicit PeerLog(std::size_t peers = 0) : reserve_(nodes_for_a_peer * (peers + further_peers)) {}
 
-  /// `black_hole` and `own_absence` are as in a wire::PeerReport.
-  void record(PeerEvent event, bool black_hole = false, bool own_absence = false);
-  /// The application starts out with that incarnation, unless it knows the peer already.
-  void acquaint(wire::PeerId peer, Incarnation incarnation);
+  /// The last three are as in a wire::PeerReport. The further peers' ranks must follow the event's.
+  void record(const PeerEvent& event, bool black_hole = false, bool own_absence = false,
+              int further = 0);
+  /// The application starts out with that incarnation of the first, and the like of the others,
+  /// unless it knows them already.
+  void acquaint(wire::PeerRange peers, Incarnation first);
   /// For an acquaintance that is no rank of this job.
   void note_digest(wire::PeerId peer, wire::Digest digest);
   /// The acquaintance that was noted with that digest. Of several, it is the one lost last.
@@ -41,7 +44,9 @@ class PeerLog {
   void forget_machine(wire::MachineId name);
   void forget_leaver(wire::PeerId peer);
   /// False for an event that the application has made up.
-  [[nodiscard]] bool knows(const PeerEvent& event) const { return peers_.contains(event.peer); }
+  [[nodiscard]] bool knows(const PeerEvent& event) const {
+    return peers_.find(wire::PeerId::unpack(event.peer)) != nullptr;
+  }
   /// True if the peer is in good standing again.
   bool acknowledge(const PeerEvent& event);
 
@@ -74,20 +79,31 @@ class PeerLog {
   static constexpr std::size_t nodes_for_a_peer = 5;
   static constexpr std::size_t further_peers = 256;
 
-  template <typename Value>
-  using ByPeer = CursorMap<std::uint32_t, Value, std::pmr::map<std::uint32_t, Value>>;
+  template <typename Key, typename Value>
+  using RunsOf = Runs<Key, Value, std::pmr::polymorphic_allocator>;
 
   enum class Standing : std::uint8_t { good, lost, returned };
 
+  /// As they would be in slot 0.
   struct Incarnations {
     Incarnation latest;
     Incarnation acknowledged;
-    std::optional<wire::Digest> digest;  ///< Only an outsider has one.
+    friend bool operator==(Incarnations, Incarnations) = default;
   };
 
-  void correct(PeerEvent& event);
-  /// That of the peer's latest loss, or 0.
-  [[nodiscard]] Stamp outage_of(wire::PeerId peer) const;
+  /// An event's place in the order.
+  struct Turn {
+    Stamp stamp = 0;
+    wire::PeerId peer;
+
+    Turn operator+(int slots) const { return {stamp, peer + slots}; }
+    friend auto operator<=>(Turn, Turn) = default;
+  };
+  /// The event of some peer of its run. No two runs share a stamp unless they have been one.
+  struct Untaken {
+    PeerEvent event;
+    friend bool operator==(const Untaken&, const Untaken&) { return true; }
+  };
 
   struct Peer {
     Standing standing = Standing::good;
@@ -101,16 +117,34 @@ class PeerLog {
     Stamp outage = 0;  ///< Of its latest loss.
     Stamp returned_at = 0;
     Stamp left_at = 0;  ///< Of an earlier return, which told of a leaver's successor.
+
+    [[nodiscard]] bool is_sound_since(Stamp since) const {
+      return standing == Standing::good && lost_at <= since;
+    }
+    friend bool operator==(const Peer&, const Peer&) = default;
   };
+
+  static Range<Turn> turns_of(Stamp stamp, wire::PeerRange peers) {
+    return {{stamp, peers.first}, {stamp, peers.last}};
+  }
+  /// A peer that has had no event has a blank record.
+  [[nodiscard]] Peer operator[](wire::PeerId peer) const {
+    const Peer* found = peers_.find(peer);
+    return found != nullptr ? *found : Peer{};
+  }
+  void correct(wire::PeerRange peers, PeerEvent& event);
+  void record(wire::PeerRange peers, PeerEvent event, bool black_hole, bool own_absence);
 
   bool has_outlived_an_agent_ = false;
   Stamp now_ = 0;
   /// Losses with no return between them are one outage, known by the stamp after the last return.
   Stamp outage_ = 1;
   NodeReserve<96> reserve_;
-  ByPeer<Peer> peers_{&reserve_};
-  std::pmr::map<Stamp, PeerEvent> untaken_{&reserve_};
-  ByPeer<Incarnations> known_{&reserve_};
+  RunsOf<wire::PeerId, Peer> peers_{&reserve_};
+  std::size_t peer_count_ = 0;  ///< In those runs.
+  RunsOf<Turn, Untaken> untaken_{&reserve_};
+  RunsOf<wire::PeerId, Incarnations> known_{&reserve_};
+  std::pmr::map<wire::PeerId, wire::Digest> outsiders_{&reserve_};
 };
 
 }  // namespace orrery::rank

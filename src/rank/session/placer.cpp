@@ -126,8 +126,10 @@ void Placer::pass_on(wire::CompletionReport report, ByteView payload) {
 
 void Placer::pass_on(const wire::PeerReport& report) {
   if (holdback_.empty() && caller_ != Caller::watchdog) return sink_.take_peer_report(report);
-  sink_.foresee(report);
-  holdback_.add_report(report);
+  for (const wire::PeerId peer : wire::peers_of(report).each()) {
+    sink_.foresee(report.of(peer));
+    holdback_.add_report(report.of(peer));
+  }
   has_unjudged_ = true;
 }
 

@@ -232,8 +232,7 @@ bool ReportReader::take_record(ByteView record) {
   } else if (wire::is_notice(record)) {
     return pairs_->apply(record);
   } else {
-    const auto report = take<wire::PeerReport>(record).value();
-    for (const wire::PeerId peer : wire::peers_of(report).each()) placer_.pass_on(report.of(peer));
+    placer_.pass_on(take<wire::PeerReport>(record).value());
   }
   return true;
 }

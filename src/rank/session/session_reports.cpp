@@ -108,21 +108,32 @@ void Session::take_peer_report(const wire::PeerReport& report) {
     reports_.forget(report.peer);
     return peers_.forget_leaver(report.peer);
   }
-  if (epoch() != Epoch{} && is_rank(report.peer)) {
+  const wire::PeerRange peers = wire::peers_of(report);
+  const Rank first = world_->table.rank_of(report.peer);
+  const auto follows_first = [&](wire::PeerId peer) {
+    return world_->table.rank_of(peer).value == first.value + (peer - report.peer);
+  };
+  // A job's ranks need not be numbered machine by machine.
+  if (first != no_rank && !std::ranges::all_of(peers.each(), follows_first)) {
+    for (const wire::PeerId peer : peers.each()) take_peer_report(report.of(peer));
+    return;
+  }
+  if (epoch() != Epoch{} && first != no_rank) {
     const wire::AgentId& agent_id = job_.machines[report.peer.machine.value];
-    peers_.acquaint(report.peer, wire::incarnation_of(agent_id, report.peer.slot, 0));
+    peers_.acquaint(peers, wire::incarnation_of(agent_id, report.peer.slot, 0));
   }
   peers_.record({.change = report.change,
                  .cause = report.cause,
                  .never_heard = report.never_heard != 0,
-                 .rank = world_->table.rank_of(report.peer),
+                 .rank = first,
                  .incarnation = report.incarnation,
                  .peer = report.peer.packed(),
                  .serial = report.serial,
                  .epoch = epoch().value},
-                report.black_hole != 0, report.own_absence != 0);
+                report.black_hole != 0, report.own_absence != 0, report.further);
   // A return implies a loss, even if none was reported.
-  groups_.note_loss(report.peer, peers_.was_lost_while_away(report.peer));
+  for (const wire::PeerId peer : peers.each())
+    groups_.note_loss(peer, peers_.was_lost_while_away(peer));
   // Each group counts from the first death among its own members, so a run of them delays no error.
   if (!peers_.is_dead(report.peer)) {
     end_of_grace_ = std::min(end_of_grace_, Clock::now());
