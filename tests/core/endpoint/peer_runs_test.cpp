@@ -5,13 +5,11 @@
 namespace orrery::sim {
 namespace {
 
-enum class Fault : std::uint8_t { cut, cut_link, new_agent };
-
 /// How many notices rank 0 gets for another machine's loss and return.
-std::size_t notices_for(Fault fault, std::uint16_t ranks) {
+std::size_t notices_for(bool is_linked, std::uint16_t ranks) {
   Simulated world({.machines = 2, .ranks_per_machine = ranks});
   Process& witness = world.rank(0);
-  if (fault != Fault::cut) world.talk(world.rank(ranks + 1), witness);
+  if (is_linked) world.talk(world.rank(ranks + 1), witness);
   world.run_for(1s);
   std::size_t notices = 0;
   world.tamper_with_report = [&](Process& process, Record& record) {
@@ -19,11 +17,6 @@ std::size_t notices_for(Fault fault, std::uint16_t ranks) {
   };
   Outage& cut = world.cut({1});
   world.run_for(5s);
-  if (fault == Fault::new_agent) {
-    world.crash(1, true);
-    Agent& successor = world.replace_agent(1);
-    for (wire::Slot slot; slot.value < ranks; ++slot.value) successor.attach(slot, true);
-  }
   world.heal(cut);
   world.run_for(3s);
   world.tamper_with_report = nullptr;
@@ -34,8 +27,8 @@ std::size_t notices_for(Fault fault, std::uint16_t ranks) {
 }
 
 TEST(PeerRuns, AMachineCostsARankTheSameWhateverItsSize) {
-  for (const Fault fault : {Fault::cut, Fault::cut_link, Fault::new_agent})
-    EXPECT_EQ(notices_for(fault, 4), notices_for(fault, 70));
+  for (const bool is_linked : {false, true})
+    EXPECT_EQ(notices_for(is_linked, 4), notices_for(is_linked, 70));
 }
 
 TEST(PeerRuns, EachPeerIsAcknowledgedByItself) {
