@@ -1,9 +1,5 @@
 # One record for a peer, and one for a machine's loss
 
-**This design is built, but not in the product yet.** Its code is the commits 7a4c2e4d to 378ed4b9, which the history holds without their changes, so they have to be cherry-picked.
-It has passed the simulation, but its cases, the library's tests, the fuzzers, the linter and the sanitizers have not run. It conflicts with 3a7528e4, and has its own forms of those two fixes, which are the ones to keep.
-A test of its own, for survivors that attach to a new agent, failed and was taken out, since those still cost by pairs.
-
 ## The problem
 
 **Order.** News of a peer came by the stream, a roster, a pong, an address, the ledger or hearsay. Each route changed the `Member`, and some of an endpoint's six containers about peers, in its own way and amid its effects. Some 80 bugs came of that state, many from two routes in an order that nobody had tried.
@@ -50,5 +46,5 @@ With runs, 12,200 further seeds of nine kinds failed only where the old code fai
 - **It was to leave less code, and adds about 700 lines.** The flags of a Member turned out to be facts that don't imply each other, so they have moved into one function, and none has gone.
 - **It was to close open bugs about leavers, and closes none.** Those are conflicts between promises, or need the library to count unread errors. None is a matter of order.
 - **Runs in the agent alone were not enough.** `PeerLog` still took three tree nodes for each event, and 80 ranks did that on three cores at once.
-- **Still by pairs:** a machine's own endpoints, ranks that die, leave or attach to a new agent one by one, slots that have been used again, and any endpoint with a stuck store. A return that is neglected for 3 s costs one notice for each pair.
+- **Still by pairs:** a machine's own endpoints, ranks that die, leave or attach to a new agent one by one, slots that have been used again, and any endpoint with a stuck store. A return that is neglected for 3 s costs one notice for each pair. A test for survivors that attach to a new agent failed for that reason, and was taken out.
 - **The ledger and a rejoin's `move_in`** still write Members without `join`, and the simulation still has a model of the library instead of `rank::Session`.
