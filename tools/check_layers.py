@@ -38,6 +38,11 @@ MAY_INCLUDE["collective"] = _BOTTOM
 for _user in ("rank", "mpi", "cli"):
     MAY_INCLUDE[_user] = MAY_INCLUDE[_user] | {"collective"}
 
+# So is src/core/laggards, by which a team judges its machines.
+MAY_INCLUDE["laggards"] = _BOTTOM
+for _user in ("team", "cli"):
+    MAY_INCLUDE[_user] = MAY_INCLUDE[_user] | {"laggards"}
+
 # The core takes events and returns actions, so it has no use for these.
 OUTSIDE_WORLD = re.compile(r"thread|pthread\.h|poll\.h|sys/(socket|epoll)\.h|netinet/.*")
 
@@ -50,8 +55,8 @@ SUFFIXES = {".c", ".h", ".cpp", ".hpp"}
 
 def layer_of(name):
     """The layer of a file, given the name by which it is included."""
-    if name.startswith("core/collective/"):
-        return "collective"
+    if name.startswith(("core/collective/", "core/laggards/")):
+        return name.split("/")[1]
     if name in ("orrery/types.hpp", "orrery/collective_types.hpp"):
         return "types"
     if name.startswith("core/match/"):
@@ -66,7 +71,7 @@ def objection(layer, included):
     """Why a file of the layer may not include that name, or None."""
     if ".." in included.split("/"):
         return "includes are written from the top of src/, include/ or the repository"
-    if layer in ("collective", "match", "core") and OUTSIDE_WORLD.fullmatch(included):
+    if layer in ("collective", "laggards", "match", "core") and OUTSIDE_WORLD.fullmatch(included):
         return "the core has no sockets or threads"
     if layer == "net" and included == NETWORK_INTERFACE:
         return None

@@ -160,7 +160,7 @@ class Agent final : core::Host {
   net::BulkLanes bulk_lanes_;  ///< After the sessions, so that it stops before their memory goes.
   NetworkDriver network_;
   CopyExecutor executor_;
-  PaceMeter pace_meter_{sessions_, engine_.directory()};
+  PaceMeter pace_meter_{sessions_, engine_};
 
   std::array<epoll_event, 64> events_{};
   std::span<const epoll_event> ready_;  ///< Those of them that ended the last sleep.

@@ -257,6 +257,9 @@ class Engine final : LinkObserver {
   Statistics& statistics() { return environment_.statistics; }
   Tracer& tracer() { return environment_.tracer; }
   [[nodiscard]] wire::Snapshot snapshot();
+  [[nodiscard]] Duration round_trip_to(const Machine& machine) const {
+    return sender_.round_trip_to(machine);
+  }
   [[nodiscard]] std::size_t operations_under_way() const { return sender_.size(); }
   /// When a small one-sided operation was last posted or served here.
   [[nodiscard]] Instant accessed_at() const {

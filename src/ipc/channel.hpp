@@ -9,6 +9,7 @@
 #include "ipc/core_set.hpp"
 #include "ipc/fuse.hpp"
 #include "ipc/lending.hpp"
+#include "ipc/pace_page.hpp"
 #include "ipc/pager_line.hpp"
 #include "ipc/ring.hpp"
 #include "ipc/status_page.hpp"
@@ -118,6 +119,7 @@ struct Channel {
 
   alignas(2 * cache_line_bytes) wire::MatcherStatus matcher;
   alignas(2 * cache_line_bytes) StatusPage status;
+  alignas(2 * cache_line_bytes) PacePage pace;
   alignas(2 * cache_line_bytes) wire::KeptSendsByPlace kept_sends;
 
   Ring commands;

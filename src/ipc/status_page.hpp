@@ -11,11 +11,17 @@
 
 namespace orrery::ipc {
 
-/// A list with one writer. Its reader trusts nothing in it, and only shows it to a person.
+/// A list with one writer. Its reader trusts nothing in it.
 template <Plain Entry, std::uint32_t limit>
 struct SharedList {
   static constexpr std::uint32_t capacity = limit;
 
+  /// Leaves out the entries for which it has no room.
+  void write(std::span<const Entry> all) {
+    const std::size_t count = std::min<std::size_t>(all.size(), capacity);
+    std::ranges::copy(all.first(count), entries.begin());
+    size = count;
+  }
   /// Leaves out the entries that it sees changing.
   [[nodiscard]] std::vector<Entry> read() const {
     const std::span listed = std::span{entries}.first(std::min(size.load(), capacity));

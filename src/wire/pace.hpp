@@ -1,4 +1,4 @@
-// How one machine has spent the last few seconds. core/insight/laggards.hpp compares the machines.
+// How one machine has spent the last few seconds. core/laggards/laggards.hpp compares the machines.
 #pragma once
 
 #include <vector>

@@ -32,6 +32,16 @@ void PaceMeter::tick(Instant now) {
     is_any_active |= is_active(process);
   }
   if (turn == 0 && is_any_active) read_cores();
+  if (turn == 0) publish();
+}
+
+void PaceMeter::publish() const {
+  std::optional<wire::Pace> latest;
+  sessions_.for_each([&](const Session& session) {
+    if (session.channel.pace.is_wanted.exchange(0) == 0) return;
+    if (!latest) latest = pace();
+    session.channel.pace.write(*latest);
+  });
 }
 
 double PaceMeter::read_accounts(Instant now) {
@@ -155,8 +165,11 @@ wire::Pace PaceMeter::pace() const {
     pace.links.push_back({.peer = machine->id,
                           .busy = as_share(busy),
                           .stalled = as_share(stalled),
+                          .round_trip_microseconds =
+                              static_cast<std::uint64_t>(engine_.round_trip_to(*machine) / 1us),
                           .bytes_per_second = static_cast<std::uint64_t>(bytes)});
   }
+  std::ranges::stable_sort(pace.links, std::greater(), &wire::LinkPace::bytes_per_second);
   return pace;
 }
 

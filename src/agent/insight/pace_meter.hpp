@@ -13,8 +13,8 @@ namespace orrery::agent {
 /// ticks. It never waits for a rank.
 class PaceMeter {
  public:
-  PaceMeter(const Sessions& sessions, const core::Directory& directory)
-      : sessions_(sessions), directory_(directory) {}
+  PaceMeter(const Sessions& sessions, core::Engine& engine)
+      : sessions_(sessions), engine_(engine), directory_(engine.directory()) {}
 
   void tick(Instant now);
   [[nodiscard]] wire::Pace pace() const;
@@ -54,12 +54,14 @@ class PaceMeter {
   double read_accounts(Instant now);
   static void read_clocks(pid_t id, Process& process);
   void read_cores();
+  void publish() const;
   void watch_links(Instant now, double span, double waited);
   [[nodiscard]] bool is_active(const Process& process) const;
   [[nodiscard]] CoreShares shares_of(const ipc::CoreSet& cores) const;
   [[nodiscard]] wire::RankPace pace_of(const Process& process, double foreign) const;
 
   const Sessions& sessions_;
+  const core::Engine& engine_;
   const core::Directory& directory_;
   const ipc::CoreSet own_cores_ = ipc::cores_of(0);
   std::uint64_t ticks_ = 0;

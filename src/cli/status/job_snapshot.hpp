@@ -3,7 +3,7 @@
 
 #include "cli/status/survey.hpp"
 #include "cli/wording.hpp"
-#include "core/insight/laggards.hpp"
+#include "core/laggards/laggards.hpp"
 #include "wire/contexts.hpp"
 #include "wire/team_recovery.hpp"
 

@@ -51,8 +51,6 @@ wire::Snapshot SnapshotTaker::take() && {
   list_pulls();
   list_links();
   snapshot_.pace = environment_.host.pace();
-  for (wire::LinkPace& link : snapshot_.pace.links)
-    link.round_trip_microseconds = sender_.round_trip_to(directory_[link.peer]) / 1us;
   return std::move(snapshot_);
 }
 

@@ -97,6 +97,8 @@ class Session final : ReportSink, TaskSink {
   [[nodiscard]] const ipc::MemoryMap& memory_map() const { return memory_map_; }
   [[nodiscard]] const GuardPages& guard_pages() const { return guard_pages_; }
   [[nodiscard]] Members& world() { return *world_; }
+  /// As the agent has measured it after the last call.
+  [[nodiscard]] wire::Pace pace_of_machine() { return channel_->pace.read(); }
 
   // Commands (session_commands.cpp). Each request returned belongs to a handle.
 

@@ -1,1 +1,1 @@
-orrery_layer(team_protocol orrery_base)
+orrery_layer(team_protocol orrery_base orrery_laggards)

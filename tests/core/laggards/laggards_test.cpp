@@ -1,4 +1,4 @@
-#include "core/insight/laggards.hpp"
+#include "core/laggards/laggards.hpp"
 
 #include <gtest/gtest.h>
 

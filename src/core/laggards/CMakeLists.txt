@@ -1,0 +1,1 @@
+orrery_layer(laggards orrery_base)
