@@ -60,7 +60,11 @@ Agent::Agent(Inheritance inheritance)
       polling_threads_(cores_, lenders_, threads_.lock(), poller_, bulk_lanes_.workers(),
                        {.has_results = [this] { return bulk_lanes_.board().has_events(); },
                         .round = std::bind_front(&Agent::run_on_lent_core, this),
-                        .ring = [this] { os::ring(bulk_lanes_.board().doorbell); }}) {
+                        .ring =
+                            [this] {
+                              sessions_.note_lost_events();
+                              os::ring(bulk_lanes_.board().doorbell);
+                            }}) {
   if (!owner_) engine_.expect_clean_up();
   engine_.guard_by(threads_.lock().holder());
   engine_.statistics().agent_process = static_cast<std::uint64_t>(::getpid());
@@ -368,6 +372,7 @@ bool Agent::handle(std::span<const epoll_event> events) {
         if (owner_) hear_owner(EPOLLIN);
         [[fallthrough]];
       case os::Source::rank_listener:
+      case os::Source::session_doorbell:
       case os::Source::session: sessions_.on_event(token); break;
       default: traffic |= network_.backend().on_ready(token, event.events, now_);
     }

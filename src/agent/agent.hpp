@@ -84,7 +84,7 @@ class Agent final : core::Host {
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override {
     ++operations_;
-    sessions_[session].reporter.complete(report, payload);
+    sessions_.reporter_of(session).complete(report, payload);
   }
   bool takes_payload(core::SessionId session) override {
     return sessions_[session].reporter.takes_payload();
@@ -93,12 +93,12 @@ class Agent final : core::Host {
     return sessions_[session].memory.pooled(memory);
   }
   void announce(core::SessionId session, const wire::PeerReport& report) override {
-    sessions_[session].reporter.announce(report);
+    sessions_.reporter_of(session).announce(report);
   }
   void notify(core::SessionId session, ByteView notice, ByteView payload, bool is_urgent) override {
     // A message counts for the post of its receive too.
     operations_ += 2;
-    sessions_[session].reporter.notify(notice, payload, is_urgent);
+    sessions_.reporter_of(session).notify(notice, payload, is_urgent);
   }
   const wire::MatcherStatus* status_of(core::SessionId session) override {
     return &sessions_[session].channel.matcher;

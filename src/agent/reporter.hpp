@@ -37,8 +37,9 @@ class Reporter {
 
   /// Ends a round of reports, and wakes the rank if it sleeps.
   void flush(Instant now) {
-    if (written_ || lying_ || !backlog_.empty()) catch_up(now);
+    if (has_work()) catch_up(now);
   }
+  [[nodiscard]] bool has_work() const { return written_ || lying_ || !backlog_.empty(); }
   /// When `flush` must be called again, though nothing else happens.
   [[nodiscard]] std::optional<Instant> next_visit(Instant now) const;
   [[nodiscard]] bool overflows(std::uint64_t unexpected_bytes) const {

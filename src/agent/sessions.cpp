@@ -21,6 +21,8 @@ constexpr std::size_t own_files = 64;
 constexpr std::size_t further_endpoints = 2;
 /// What a rank and its share of the agent need, with room for the same.
 constexpr std::size_t threads_per_rank = 16;
+/// The cores on which dormant ranks wait are known only so recently.
+constexpr Duration dormant_look_interval = 400us;
 
 Descriptor take_file(std::vector<Descriptor>& files, wire::AttachDescriptor which) {
   const auto index = static_cast<std::size_t>(which);
@@ -108,26 +110,65 @@ void Sessions::on_event(os::Token token) {
     if (auto applicant = applicants_.extract(token.number))
       hear_applicant(std::move(applicant.mapped()));
     if (!spare_) spare_ = os::make_doorbell();
-  } else if (by_id_.contains(token.number)) {
-    // A rank sends nothing after attaching, so any event means that the rank is gone.
-    end(*by_id_.at(token.number));
+  } else if (const auto found = by_id_.find(token.number); found != by_id_.end()) {
+    // A rank sends nothing after attaching, so any other event means that the rank is gone.
+    token.source == os::Source::session_doorbell ? note_use(*found->second) : end(*found->second);
+  }
+}
+
+void Sessions::alert(Session& session) {
+  session.is_alert = true;
+  session.channel.agent_state.store(ipc::AgentState::awake, std::memory_order_relaxed);
+  alert_.push_back(&session);
+}
+
+void Sessions::alert_those_with_commands() {
+  for (const auto& [id, session] : by_id_) {
+    if (session->has_commands()) note_use(*session);
+  }
+}
+
+void Sessions::review_alertness() {
+  if (active_.size() <= most_always_alert) {
+    for (const auto& [id, session] : by_id_) note_use(*session);
+    return;
+  }
+  std::erase_if(alert_, [](Session* session) {
+    session->is_alert = std::exchange(session->was_used, false) || session->reporter.has_work();
+    if (!session->is_alert) session->channel.agent_state.store(ipc::AgentState::asleep);
+    return !session->is_alert;
+  });
+  // A rank may have written before it saw that.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  alert_those_with_commands();
+  looked_at_dormant_at_ = {};
+}
+
+void Sessions::look_at_dormant_waiters(Instant now) {
+  looked_at_dormant_at_ = now;
+  dormant_waiters_.reset();
+  for (const auto& [id, session] : by_id_) {
+    if (!session->is_alert) session->channel.waiting_cores.add_to(dormant_waiters_);
   }
 }
 
 std::size_t Sessions::take_commands() {
   // Where no core is lent the flag stays raised, so that nobody writes it.
   if (plan_.cores == wire::CoreLayout::full) lenders_.command_flag().lower();
+  if (has_lost_events_.load(std::memory_order_relaxed) && has_lost_events_.exchange(false))
+    alert_those_with_commands();
   std::size_t count = 0;
   core::BatchLimit batch_limit = engine_.batch_limit();
-  for (auto next = active_.begin(); next != active_.end(); ++next) {
-    Session& session = (*this)[*next];
-    if (!session.commands.ready() || session.ended) continue;
+  for (std::ptrdiff_t next = 0; next < std::ssize(alert_); ++next) {
+    Session& session = *alert_[next];
+    if (!session.has_commands()) continue;
     if (count > 0 && !batch_limit.admits_long_item()) {
       // Those that have had no turn come first in the next round.
-      std::rotate(active_.begin(), next, active_.end());
+      std::rotate(alert_.begin(), alert_.begin() + next, alert_.end());
       lenders_.command_flag().raise();
       break;
     }
+    session.was_used = true;
     count += take_commands(session);
     if (session.commands.ready()) lenders_.command_flag().raise();
   }
@@ -135,8 +176,7 @@ std::size_t Sessions::take_commands() {
 }
 
 bool Sessions::has_commands() const {
-  return std::ranges::any_of(
-      active_, [&](core::SessionId id) { return by_id_.at(id.value)->has_commands(); });
+  return std::ranges::any_of(alert_, &Session::has_commands);
 }
 
 std::size_t Sessions::take_commands(Session& session) {
@@ -168,12 +208,16 @@ bool Sessions::execute(core::Endpoint& endpoint, ByteView record) {
 }
 
 void Sessions::flush(Instant now) {
-  for (const core::SessionId id : active_) (*this)[id].reporter.flush(now);
+  for (Session* session : alert_) session->reporter.flush(now);
+  const bool has_dormant = alert_.size() < active_.size() || dormant_waiters_.any();
+  if (has_dormant && now - looked_at_dormant_at_ >= dormant_look_interval)
+    look_at_dormant_waiters(now);
   if (any_ended_) remove_ended();
 }
 
 void Sessions::tick(Instant now) {
   heartbeat(now);
+  review_alertness();
   if (settings_.give_way && starvation_guard_.is_starved(now)) {
     for (const core::SessionId id : active_)
       StarvationGuard::make_give_way((*this)[id].memory.process());
@@ -214,22 +258,21 @@ bool Sessions::prepare_to_batch() {
 }
 
 void Sessions::announce(ipc::AgentState state) {
-  for (const core::SessionId id : active_)
-    (*this)[id].channel.agent_state.store(state, std::memory_order_relaxed);
+  for (Session* session : alert_)
+    session->channel.agent_state.store(state, std::memory_order_relaxed);
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
 Instant Sessions::next_visit(Instant now, Instant at_the_latest) const {
   Instant earliest = at_the_latest;
-  for (const core::SessionId id : active_) {
-    earliest = std::min(earliest, by_id_.at(id.value)->reporter.next_visit(now).value_or(earliest));
-  }
+  for (const Session* session : alert_)
+    earliest = std::min(earliest, session->reporter.next_visit(now).value_or(earliest));
   return earliest;
 }
 
 ipc::CoreSet Sessions::waiting_cores() const {
-  ipc::CoreSet cores;
-  for (const core::SessionId id : active_) by_id_.at(id.value)->channel.waiting_cores.add_to(cores);
+  ipc::CoreSet cores = dormant_waiters_;
+  for (const Session* session : alert_) session->channel.waiting_cores.add_to(cores);
   return cores;
 }
 
@@ -332,12 +375,13 @@ void Sessions::admit(Newcomer& newcomer) {
   const pid_t process = session->memory.process();
   session->endpoint = attached->endpoint;
   active_.push_back(id);
+  note_use(*session);
   // Once a user has more descriptors in flight than a process may open, that process can send
   // none, and so can't attach. A hand-over has two, and all ranks together get a quarter.
   session->unread_limit = open_file_limit() / 8 / expected_ranks();
   poller_.watch(session->socket, EPOLLIN, {os::Source::session, id.value});
   poller_.watch(session->process, EPOLLIN, {os::Source::session, id.value});
-  poller_.watch(session->doorbell, EPOLLIN | EPOLLET, {os::Source::doorbell});
+  poller_.watch(session->doorbell, EPOLLIN | EPOLLET, {os::Source::session_doorbell, id.value});
   doorbells_.watch(session->doorbell, EPOLLIN | EPOLLET, {os::Source::doorbell});
   cores_.add_rank(ipc::cores_of(process));
   // The matcher starts no receive before it has read what the engine has just written.
@@ -470,6 +514,7 @@ void Sessions::remove_ended() {
 }
 
 void Sessions::destroy(std::unique_ptr<Session> session) {
+  std::erase(alert_, session.get());
   if (session->late_users > 0) return lingering_.push_back(std::move(session));
   unmapper_.unmap(session->memory.take_arena());
   unmapper_.unmap(session->memory.take_send_pool());

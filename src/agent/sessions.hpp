@@ -1,4 +1,8 @@
 // The processes attached to this agent.
+//
+// A round looks only at the sessions that are alert. Where there are many, one that has had neither
+// a command nor a report for a tick becomes dormant. Its rank is told that the agent sleeps, and so
+// rings with its next command.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -51,6 +55,8 @@ struct Session {
 
   core::Endpoint* endpoint = nullptr;  ///< Null once the core has released the session.
   bool ended = false;                  ///< The process is gone, or has been thrown out.
+  bool is_alert = false;
+  bool was_used = false;  ///< Since the last tick.
   ipc::PulseWatch pulse{core::tick_interval, memory.process()};
   /// The lanes that were left behind in a step, and use this session until that ends.
   std::atomic<int> late_users = 0;
@@ -71,6 +77,8 @@ class Sessions {
  public:
   /// Callers that have not proved the secret yet. One more pushes the oldest out.
   static constexpr std::size_t applicant_limit = 1024;
+  /// A look at so many costs a round less than a doorbell costs a rank.
+  static constexpr std::size_t most_always_alert = 32;
 
   Sessions(const Settings& settings, const wire::AgentPlan& plan, const wire::JobTable& table,
            Descriptor listener, const os::Poller& poller, core::Engine& engine, ipc::Cores& cores,
@@ -78,11 +86,20 @@ class Sessions {
 
   Session& operator[](core::SessionId id) { return *by_id_.find(id.value)->second; }
 
+  /// What is written there goes out with the next `flush`.
+  Reporter& reporter_of(core::SessionId id) {
+    Session& session = (*this)[id];
+    note_use(session);
+    return session.reporter;
+  }
+
   void for_each(const auto& visit) const {
     for (const core::SessionId id : active_) visit(std::as_const(*by_id_.at(id.value)));
   }
 
   void on_event(os::Token token);
+  /// For a thread that has taken events, and can't pass them on. It needs no lock.
+  void note_lost_events() { has_lost_events_ = true; }
   [[nodiscard]] bool has_newcomers() const { return !newcomers_.empty(); }
   /// The caller has it find a way in, and then passes it to `admit`, which may yet refuse it.
   std::shared_ptr<Newcomer> take_newcomer();
@@ -139,6 +156,14 @@ class Sessions {
       Applicant& applicant, const wire::AttachRequest& request, std::vector<Descriptor> files);
   tl::expected<core::Engine::Attached, wire::AttachRefusal> attach(const Newcomer& newcomer);
   void refuse(const Descriptor& socket, wire::AttachRefusal refusal) const;
+  void note_use(Session& session) {
+    session.was_used = true;
+    if (!session.is_alert) alert(session);
+  }
+  void alert(Session& session);
+  void alert_those_with_commands();
+  void review_alertness();
+  void look_at_dormant_waiters(Instant now);
   std::size_t take_commands(Session& session);
   /// False if the command is malformed.
   bool execute(core::Endpoint& endpoint, ByteView record);
@@ -166,6 +191,10 @@ class Sessions {
   absl::flat_hash_map<std::uint32_t, std::unique_ptr<Session>> by_id_;
   core::SessionId next_id_;  ///< None is used twice, as late events may name one.
   std::vector<core::SessionId> active_;
+  std::vector<Session*> alert_;  ///< In the order of their turns. Any report may add one.
+  std::atomic<bool> has_lost_events_ = false;
+  ipc::CoreSet dormant_waiters_;  ///< Their cores, as of the next.
+  Instant looked_at_dormant_at_;
   std::deque<std::shared_ptr<Newcomer>> newcomers_;
   std::vector<std::unique_ptr<Session>> lingering_;  ///< Those that have ended with late users.
   std::size_t operations_ = 0;

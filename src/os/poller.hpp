@@ -19,6 +19,7 @@ enum class Source : std::uint8_t {
   rank_listener,
   applicant,
   session,
+  session_doorbell,
   datagrams,
   stream_listener,
   greeter,

@@ -62,13 +62,13 @@ class LocalAgent final : core::Host {
   }
 
   void complete(Id session, const wire::CompletionReport& report, ByteView payload) override {
-    sessions_[session].reporter.complete(report, payload);
+    sessions_.reporter_of(session).complete(report, payload);
   }
   void announce(Id session, const wire::PeerReport& report) override {
-    sessions_[session].reporter.announce(report);
+    sessions_.reporter_of(session).announce(report);
   }
   void notify(Id session, ByteView notice, ByteView payload, bool is_urgent) override {
-    sessions_[session].reporter.notify(notice, payload, is_urgent);
+    sessions_.reporter_of(session).notify(notice, payload, is_urgent);
   }
   const wire::MatcherStatus* status_of(Id session) override {
     return &sessions_[session].channel.matcher;
