@@ -422,6 +422,8 @@ orrery_cause orrery_allreduce(const orrery_group* group, void* values, size_t co
                               orrery_element element, orrery_reduction reduction,
                               orrery_error* error);
 
+__attribute__((__noreturn__)) void orrery_abort(int status);
+
 #pragma GCC visibility pop
 #ifdef __cplusplus
 }

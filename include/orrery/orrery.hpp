@@ -433,6 +433,11 @@ class Job : public Endpoint {
   Group world_;
 };
 
+/// Ends the whole job with that exit status, or with 1 in place of 0, as `MPI_Abort` does. Any
+/// thread may call it at any time, also before joining. It flushes `stdout` and `stderr`, runs no
+/// destructor or exit handler, and doesn't leave. Under `--on-failure rerun` it ends the attempt.
+[[noreturn]] void abort(int status) noexcept;
+
 [[nodiscard]] const char* name(Protocol protocol);
 [[nodiscard]] const char* name(Cause cause);
 [[nodiscard]] const char* name(Operation operation);

@@ -140,10 +140,7 @@ void Machine::start_ranks() {
   agent_.release();
   watch_agent(0s);
   const ProcessLock turn = ProcessLock::at_spawning(place_.id.value);
-  if (recovers()) {
-    if (const auto listens = team_notes_.listen(); !listens)
-      return fail({.reason = listens.error()});
-  }
+  if (const auto listens = team_notes_.listen(); !listens) return fail({.reason = listens.error()});
   if (SingletonWatch::is_needed(plan_)) {
     const auto suspected = [this](const std::string& reason, pid_t process) {
       tell_hub(Message::of(Message::Kind::suspected_singleton, {process, reason}));

@@ -120,6 +120,7 @@ class Machine {
   // machine_team.cpp
   [[nodiscard]] bool recovers() const { return plan_.options.on_failure == FailurePolicy::recover; }
   void introduce_team(const RankProcess& rank, bootstrap::Environment& environment) const;
+  void on_abort(const wire::AbortNote& note);
   void on_team_note(const wire::TeamNote& note);
   /// After a failure that is left to the team. A program that has outlived its wrapper is killed.
   void close_run(RankProcess& rank);
@@ -216,7 +217,8 @@ class Machine {
   bool explained_ = false;
   bool output_is_lost_ = false;
   TeamNotes team_notes_{loop_, std::bind_front(&Machine::on_team_note, this),
-                        std::bind_front(&Machine::is_of_closed_run, this)};
+                        std::bind_front(&Machine::is_of_closed_run, this),
+                        std::bind_front(&Machine::on_abort, this)};
   wire::TeamNews team_;
   bool has_withdrawn_from_team_ = false;
   bool has_told_why_team_failed_ = false;

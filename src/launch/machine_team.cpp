@@ -26,7 +26,15 @@ void Machine::introduce_team(const RankProcess& rank, bootstrap::Environment& en
   if (rank.crashed) environment.set(wire::team_crashed_variable, "1");
   environment.set(wire::team_run_variable, std::to_string(rank.run));
   environment.set(wire::spare_machines_variable, std::to_string(plan_.options.spare_machines));
+  environment.set(wire::abort_notes_variable, team_notes_.name());
   if (recovers()) environment.set(wire::team_notes_variable, team_notes_.name());
+}
+
+void Machine::on_abort(const wire::AbortNote& note) {
+  fail(aborted_by(note.rank, note.code));
+  // Its exit is no further failure.
+  const auto rank = std::ranges::find(ranks_, note.rank, &RankProcess::rank);
+  if (rank != ranks_.end()) ask_to_end(*rank, SIGTERM);
 }
 
 void Machine::on_team_note(const wire::TeamNote& note) {

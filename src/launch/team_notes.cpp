@@ -30,6 +30,7 @@ void TeamNotes::read() {
     loop_.forget(caller.socket);
     return true;
   });
+  for (const wire::AbortNote& note : std::exchange(aborts_, {})) on_abort_(note);
 }
 
 bool TeamNotes::read_from(Caller& caller) {
@@ -40,6 +41,11 @@ bool TeamNotes::read_from(Caller& caller) {
     note.text.back() = '\0';
     caller.last_note = note;
     if (note.fate <= wire::TeamFate::finished && !is_stale_(note)) listener_(note);
+  }
+  if (length == sizeof(wire::AbortNote)) {
+    ByteView bytes = bytes_of(note);
+    // A stop reads the notes again, which must not happen in the middle of this list.
+    aborts_.push_back(*take<wire::AbortNote>(bytes));
   }
   if (length >= 0 || errno != EAGAIN) return false;
   if (!caller.last_note || !is_stale_(*caller.last_note)) return true;

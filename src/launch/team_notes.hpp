@@ -1,5 +1,6 @@
-// The local socket at which a machine's ranks tell their launcher of their team. It reaches a rank
-// wherever its agent's socket does, as behind a wrapper that closes descriptors or hides /proc.
+// The local socket at which a machine's ranks tell their launcher of their team, or of an abort. It
+// reaches a rank wherever its agent's socket does, as behind a wrapper that closes descriptors or
+// hides /proc.
 #pragma once
 
 #include <list>
@@ -7,6 +8,7 @@
 
 #include "ipc/public_socket.hpp"
 #include "launch/event_loop.hpp"
+#include "wire/abort_note.hpp"
 #include "wire/team_note.hpp"
 
 namespace orrery::launch {
@@ -18,8 +20,13 @@ class TeamNotes {
   /// Whether the process that has sent the note should be dead by now.
   using IsStale = std::function<bool(const wire::TeamNote&)>;
 
-  TeamNotes(EventLoop& loop, Listener listener, IsStale is_stale)
-      : loop_(loop), listener_(std::move(listener)), is_stale_(std::move(is_stale)) {}
+  using OnAbort = std::function<void(const wire::AbortNote&)>;
+
+  TeamNotes(EventLoop& loop, Listener listener, IsStale is_stale, OnAbort on_abort)
+      : loop_(loop),
+        listener_(std::move(listener)),
+        is_stale_(std::move(is_stale)),
+        on_abort_(std::move(on_abort)) {}
 
   Outcome<> listen();
   [[nodiscard]] const std::string& name() const { return name_; }
@@ -39,8 +46,10 @@ class TeamNotes {
   EventLoop& loop_;
   Listener listener_;
   IsStale is_stale_;
+  OnAbort on_abort_;
   std::string name_;
   ipc::PublicSocket socket_;
+  std::vector<wire::AbortNote> aborts_;
   std::list<Caller> callers_;  ///< One for each process that has a team.
 };
 

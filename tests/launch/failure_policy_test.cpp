@@ -20,6 +20,23 @@ TEST(Stop, TheFirstFailureEndsTheJobWithItsStatus) {
   EXPECT_EQ(job.errors(), "orrery: rank 2 on machine 2 exited with status 42; stopping the job\n");
 }
 
+TEST(Abort, EndsTheJobUnderEveryPolicyAndNeverWithZero) {
+  for (const auto& [policy, code, status] :
+       {std::tuple{"stop", 0, 1}, {"continue", 7, 7}, {"restart", 42, 42}, {"recover", 259, 3}}) {
+    Command job(orrery_run(fmt::format("--machines 3 --on-failure {}", policy),
+                           {NATIVE_RANKS, "abort", std::to_string(code)}));
+    EXPECT_EQ(job.wait(), status) << policy;
+    EXPECT_THAT(job.output(), HasSubstr("with no newline"));
+    EXPECT_EQ(job.errors(),
+              fmt::format("orrery: rank 1 aborted with code {}; stopping the job\n", code));
+  }
+}
+
+TEST(Abort, NeedsNoLauncher) {
+  Command program({NATIVE_RANKS, "abort-at-once"});
+  EXPECT_EQ(program.wait(), 9);
+}
+
 TEST(Stop, ASignalIsNamedAfterTheRanksLastWords) {
   Command job(orrery_run("", shell("ulimit -c 0; echo last words >&2; kill -SEGV $$")));
   EXPECT_EQ(job.wait(), 128 + SIGSEGV);

@@ -6,6 +6,8 @@
 //                    through at most RESTARTS restarts (default 1)
 //   relapse RANK     RANK returns 1 from main; the others print their events and hear its successor
 //   culprit RANK MS  RANK leaves, and exits with 42 that much later; the others fail on that with 1
+//   abort CODE       a second thread of rank 1 aborts with that code, while all wait for a message
+//   abort-at-once    aborts with 9, and never joins
 //   save             on SIGTERM, meets the others in a barrier, and prints that it has saved
 //   outlive FILE     once FILE exists, ranks 1 and 2 greet each other
 //   greet            the same at once, and without a barrier first
@@ -21,6 +23,7 @@
 #include <thread>
 #include <vector>
 
+#include "orrery/orrery.h"
 #include "orrery/orrery.hpp"
 
 namespace {
@@ -131,6 +134,17 @@ int culprit(Rank guilty, std::chrono::milliseconds delay) {
   std::_Exit(42);
 }
 
+void abort_from_thread(int code) {
+  const Job job = must(Job::join());
+  must(job.world().barrier());
+  const std::jthread aborter([&] {
+    if (job.world().rank() != Rank{1}) return;
+    fmt::print("with no newline");
+    code % 2 == 0 ? orrery::abort(code) : orrery_abort(code);
+  });
+  while (true) (void)job.world().receive(job.world().rank(), Tag{1}, {}).wait();
+}
+
 void save() {
   sigset_t signals;
   ::sigemptyset(&signals);
@@ -198,10 +212,13 @@ int main(int argument_count, char** arguments) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const std::vector<std::string> words(arguments + 1, arguments + argument_count);
   if (words.at(0) == "relapse") return relapse(Rank{std::stoi(words.at(1))});
+  if (words[0] == "abort-at-once") orrery::abort(9);
   if (words[0] == "culprit")
     return culprit(Rank{std::stoi(words.at(1))}, std::stoi(words.at(2)) * 1ms);
   if (words[0] == "sum") {
     sum(words);
+  } else if (words[0] == "abort") {
+    abort_from_thread(std::stoi(words.at(1)));
   } else if (words[0] == "save") {
     save();
   } else if (words[0] == "successor") {

@@ -5,6 +5,7 @@
 
 #include "launch/job_plan.hpp"
 #include "launch/mpi/names.hpp"
+#include "wire/abort_note.hpp"
 
 namespace orrery::launch {
 
@@ -24,11 +25,9 @@ struct ServerHost {
   std::function<void(const NameRequest&, NameListener)> ask_for_name;
 };
 
-/// The failure of a rank that has called MPI_Abort. A job that is cut short never ends with 0.
+/// The failure of a rank that has called MPI_Abort or `orrery::abort`.
 inline Failure aborted_by(Rank rank, int code) {
-  const int visible_status = code & 0xff;
-  return {visible_status != 0 ? visible_status : exit_status::failed,
-          fmt::format("rank {} aborted with code {}", rank.value, code)};
+  return {wire::status_of_abort(code), fmt::format("rank {} aborted with code {}", rank.value, code)};
 }
 
 /// The other ranks can't tell a rank's two processes apart, and would wait for the wrong one.

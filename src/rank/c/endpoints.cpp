@@ -17,6 +17,10 @@ std::vector<Address> addresses_of(const orrery_address* members, std::size_t cou
 
 }  // namespace
 
+void orrery_abort(int status) {
+  orrery::abort(status);
+}
+
 const char* orrery_cause_name(orrery_cause cause) {
   return name(from_c<Cause>(cause));
 }
