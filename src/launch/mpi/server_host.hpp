@@ -27,7 +27,8 @@ struct ServerHost {
 
 /// The failure of a rank that has called MPI_Abort or `orrery::abort`.
 inline Failure aborted_by(Rank rank, int code) {
-  return {wire::status_of_abort(code), fmt::format("rank {} aborted with code {}", rank.value, code)};
+  return {wire::status_of_abort(code),
+          fmt::format("rank {} aborted with code {}", rank.value, code)};
 }
 
 /// The other ranks can't tell a rank's two processes apart, and would wait for the wrong one.
