@@ -7,7 +7,6 @@
 namespace orrery::sim {
 namespace {
 
-using core::operator+;
 using wire::MemberState;
 
 constexpr std::uint16_t slots = 300;
