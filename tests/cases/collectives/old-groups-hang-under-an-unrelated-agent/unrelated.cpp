@@ -1,5 +1,5 @@
 // A client that was started by hand talks to a server, loses its agent, and talks to it again.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 namespace {
 

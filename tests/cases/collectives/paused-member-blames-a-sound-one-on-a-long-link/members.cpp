@@ -1,5 +1,5 @@
 // All ranks repeat a barrier, and print whom its error names.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main() {
   Job job = must(Job::join());

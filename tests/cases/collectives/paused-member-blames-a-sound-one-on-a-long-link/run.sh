@@ -7,7 +7,7 @@
 # Control: TRIP=100 passes.
 . "$(dirname "$0")/../../lib.sh"
 native members.cpp
-native delay.cpp
+native ../../common/delay.cpp
 hosts 3
 export STAGE=$work
 trip=${TRIP:-300}

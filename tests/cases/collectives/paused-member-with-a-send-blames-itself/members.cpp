@@ -1,6 +1,6 @@
 // Once machine 2 is cut off, rank 1 sends rank 2 a message and enters a barrier. The others compute
 // for 6 s first.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main() {
   Job job = must(Job::join());

@@ -10,7 +10,7 @@
 #   Hub::hand_out_table_if_all_are_here does the same for machine 0, with own_address.
 #   With CONTROL=1 the name has only its IPv4 address, and the same commands succeed. So they do with `--listen [::]:7001`.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/timed-sums/ranks.cpp
 hosts 3
 for m in 0 1 2; do on $m ip address add "fd00::$((m + 1))/64" dev eth0 nodad || lacks "IPv6"; done
 echo "$(address 0) first" > "$work/hosts"

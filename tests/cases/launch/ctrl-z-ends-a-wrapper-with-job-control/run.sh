@@ -5,7 +5,7 @@
 # Cause: Machine::suspend_or_resume (src/launch/machine.cpp) continues parents before their children, so a parent that waits with WUNTRACED sees
 #   a stopped child. With CONTROL=1 there is no Ctrl-Z.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/wrapped-reductions/ranks.cpp
 printf '#!/bin/bash\nset -m\n%s %s &\nwait\n' "$work/ranks" "$work/enough" > "$work/wrapper"
 chmod +x "$work/wrapper"
 "$orrery" run --ranks-per-machine 2 -- "$work/wrapper" < /dev/null > "$work/job" 2>&1 &

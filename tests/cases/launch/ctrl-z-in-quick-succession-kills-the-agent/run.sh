@@ -3,7 +3,7 @@
 # Promise: docs/running.md: "Ctrl-Z suspends ranks and agents together, and a job on one host survives that for any time." (R3)
 # Cause: The agent pulses at its ticks, whose clock leaves suspensions out. With CONTROL=1 the job runs for 0.3 s each time.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/two-barriers/ranks.cpp
 "$orrery" run --ranks-per-machine 2 -- "$work/ranks" "$work/enough" < /dev/null > "$work/job" 2>&1 &
 launcher=$!
 ready() { [ "$(grep -c '^ready' "$work/job" 2> /dev/null)" = 2 ]; }

@@ -5,7 +5,7 @@
 # Cause: src/launch/machine_stop.cpp, RankProcess::signal, reaches only the first process's group, while suspend_or_resume (machine.cpp) stops the
 #   agent anyway. With CONTROL=1 the script uses `timeout --foreground`, which stays in the group.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/reductions/ranks.cpp
 printf '#!/bin/sh\ntimeout %s 60 %s %s\nexit $?\n' "${CONTROL:+--foreground}" "$work/ranks" "$work/enough" > "$work/wrapper"
 chmod +x "$work/wrapper"
 "$orrery" run --ranks-per-machine 2 -- "$work/wrapper" > "$work/job" 2>&1 &

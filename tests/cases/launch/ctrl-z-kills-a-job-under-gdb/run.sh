@@ -5,7 +5,7 @@
 #   With CONTROL=1 there is no Ctrl-Z.
 . "$(dirname "$0")/../../lib.sh"
 command -v gdb > /dev/null || lacks "gdb"
-native ranks.cpp
+native ../../common/wrapped-reductions/ranks.cpp
 "$orrery" run --ranks-per-machine 2 -- gdb -q -batch -return-child-result -ex run --args "$work/ranks" "$work/enough" < /dev/null > "$work/job" 2>&1 &
 launcher=$!
 for _ in {1..200}; do [ "$(grep -c '^ready' "$work/job" 2> /dev/null)" = 2 ] && break; sleep 0.05; done

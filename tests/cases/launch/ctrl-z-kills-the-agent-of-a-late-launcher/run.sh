@@ -3,7 +3,7 @@
 # Promise: docs/running.md: "Ctrl-Z suspends ranks and agents together, and a job on one host survives that for any time." (R3)
 # Cause: The mark of a suspension follows the stop (src/base/suspension.hpp).
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/two-barriers/ranks.cpp
 native late.c -shared -fPIC -Wl,--as-needed
 DELAYED=$work/delayed LD_PRELOAD=$work/late "$orrery" run --ranks-per-machine 2 -- "$work/ranks" "$work/enough" < /dev/null > "$work/job" 2>&1 &
 launcher=$!

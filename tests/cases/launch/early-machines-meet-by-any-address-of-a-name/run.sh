@@ -11,7 +11,7 @@
 # Fix: Once a later address has answered, try the earlier ones again, and take the first that answers.
 # Seen: 6 of 6 runs. The control, in which machine 0 starts first: 0 of 2. At 1eade504: 0 of 2. Each of those has six jobs.
 . "$(dirname "$0")/../../lib.sh"
-mpi_program sum.c
+mpi_program ../../common/sum/sum.c
 hosts 4
 echo "precedence ::ffff:0:0/96 100" > "$work/gai.conf"
 for m in 0 1 2 3; do

@@ -4,7 +4,7 @@
 # Cause: Only a rank's keeper ends a silent agent. src/launch/machine_stop.cpp, done: a machine that lingers waits for its agent with no limit.
 #   With CONTROL=1 the agent is not stopped.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/ring-with-status/ranks.cpp
 timeout -k 1 25 "$orrery" run -v --pmix off --on-failure "${POLICY:-stop}" --machines 2 -- \
   sh -c "$work/ranks 0 && echo left && until [ -e $work/go ]; do sleep 0.05; done" > "$work/job" 2>&1 &
 for _ in {1..200}; do [ "$(grep -cs '^left' "$work/job")" = 2 ] && break; sleep 0.05; done

@@ -8,7 +8,7 @@
 # Fix: On one host, tell the agents through their owner socket how long the whole job was suspended, so that they leave that time out. Not
 #   tried. With CONTROL=1 the job has one machine, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/reductions/ranks.cpp
 shape=(--machines 2 --ranks-per-machine 2)
 [ -z "${CONTROL:-}" ] || shape=(--ranks-per-machine 4)
 

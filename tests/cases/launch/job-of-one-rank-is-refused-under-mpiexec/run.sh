@@ -5,7 +5,7 @@
 # Cause: meet (src/bootstrap/pmix_client.cpp) takes PMI_SIZE for the inner launcher's whenever PMIx has one rank, though here it is the outer one's.
 . "$(dirname "$0")/../../lib.sh"
 command -v mpiexec.hydra > /dev/null || lacks "MPICH"
-native ranks.cpp
+native ../../common/world-size/ranks.cpp
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 size=1; [ -z "${CONTROL:-}" ] || size=2
 timeout 30 mpiexec.hydra -launcher fork -n 2 sh -c "mkdir $work/\$PMI_RANK; TMPDIR=$work/\$PMI_RANK exec mpirun.openmpi --oversubscribe --bind-to none -n $size $work/ranks" > "$work/job" 2>&1 < /dev/null

@@ -4,7 +4,7 @@
 # Cause: The ranks meet in a PMIx fence, and Slurm tells its PMIx server nothing of a task that never connected.
 . "$(dirname "$0")/../../lib.sh"
 command -v slurmd > /dev/null && [ "$EUID" = 0 ] || lacks "Slurm and root"
-native ranks.cpp
+native ../../common/join/ranks.cpp
 # step NAME COMMAND: task 3 runs the command first. One that is only late must fail nobody.
 cat > "$work/steps" << END
 step() { timeout 20 srun --mpi=pmix -N 2 --ntasks-per-node 2 sh -c "[ \\\$SLURM_PROCID != 3 ] || \$2; exec $work/ranks" > $work/\$1 2>&1; echo \$? > $work/\$1.status; }

@@ -5,7 +5,7 @@
 # Fix: None is known: see the journal. With CONTROL=1 srun gets `--kill-on-bad-exit`, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
 command -v slurmd > /dev/null && [ "$EUID" = 0 ] || lacks "Slurm and root"
-native ranks.cpp
+native ../../common/join/ranks.cpp
 timeout 90 "$checkout/tests/bootstrap/with_slurm.sh" timeout 10 srun --mpi=pmix ${CONTROL:+--kill-on-bad-exit} -N 2 -n 2 \
   sh -c "[ \$SLURM_PROCID = 1 ] && exit 3; exec $work/ranks" > "$work/job" 2>&1
 status=$?

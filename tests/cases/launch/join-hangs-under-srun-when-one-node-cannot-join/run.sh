@@ -10,7 +10,7 @@
 #   found after the fence, and the case passes.
 . "$(dirname "$0")/../../lib.sh"
 command -v slurmd > /dev/null && [ "$EUID" = 0 ] || lacks "Slurm and root"
-native ranks.cpp
+native ../../common/join/ranks.cpp
 odd=$([ -n "${CONTROL:-}" ] && echo ORRERY_CHECKSUM=off || echo ORRERY_LISTEN=ib0)
 timeout 90 "$checkout/tests/bootstrap/with_slurm.sh" timeout 20 srun --mpi=pmix -N 2 -n 4 \
   sh -c "[ \$SLURMD_NODENAME = second ] && export $odd; exec $work/ranks" > "$work/job" 2>&1

@@ -4,7 +4,7 @@
 # Promise: docs/mpi.md: "The launcher prints a line that says which", and OMPI_MCA_osc_orrery_patient is set "only on the default path".
 # Cause: The launcher believed that only `--mpi-transport orrery` chooses that path. With CONTROL=1 the option is given too.
 . "$(dirname "$0")/../../lib.sh"
-mpi_program sum.c
+mpi_program ../../common/short-sum/sum.c
 OMPI_MCA_pml=orrery "$orrery" run ${CONTROL:+--mpi-transport orrery} --machines 2 -- sh -c "env | grep ^OMPI_MCA_osc; exec $work/sum" < /dev/null > "$work/said" 2>&1
 grep -q "the sum is 1" "$work/said" || cannot "the job did not run"
 grep -q "MPI runs over Orrery" "$work/said" || broken "$(grep -m1 "MPI runs" "$work/said")"

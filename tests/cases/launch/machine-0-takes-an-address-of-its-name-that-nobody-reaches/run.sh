@@ -11,7 +11,7 @@
 # Fix: Open a post at each of the meeting's addresses, and keep the one at which the others came.
 #   With CONTROL=1 the name lacks that first address.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/timed-sums/ranks.cpp
 hosts 2
 on 0 ip address add fd00::1/64 dev eth0 nodad || lacks "IPv6"
 [ -z "${FIRST:-}" ] || on 0 ip address add "$FIRST/24" dev eth0

@@ -12,7 +12,7 @@
 # Fix: Have those machines come again over IPv4. Or else refuse the job at the meeting, with the reason.
 #   With CONTROL=1 machine 2 has IPv6 too.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/timed-sums/ranks.cpp
 hosts 3
 for m in 0 1 ${CONTROL:+2}; do on $m ip address add "fd00::$((m + 1))/64" dev eth0 nodad || lacks "IPv6"; done
 printf '%s first\n' "$(address 0)" fd00::1 > "$work/hosts"

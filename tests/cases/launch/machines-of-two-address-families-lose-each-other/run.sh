@@ -13,7 +13,7 @@
 # Seen: 5 of 5 runs, and the control in 0 of 5.
 #   With CONTROL=1 both have `--listen eth0`.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/timed-sums/ranks.cpp
 hosts 2
 for m in 0 1; do on $m ip address add "fd78::$((m + 1))/64" dev eth0 nodad || cannot "no IPv6"; done
 for m in 0 1; do

@@ -6,7 +6,7 @@
 # Cause: The fix of meeting-by-name-never-fills-over-ipv6 covers only a name that means loopback on machine 0. For any other, open_meeting_point in
 #   src/launch/acceptor.cpp listens at the first address alone.
 . "$(dirname "$0")/../../lib.sh"
-native ../machines-of-two-address-families-lose-each-other/ranks.cpp
+native ../../common/timed-sums/ranks.cpp
 hosts 2
 on 0 ip address add fd00::1/64 dev eth0 nodad || cannot "no IPv6"
 [ -z "${CONTROL:-}" ] || on 1 ip address add fd00::2/64 dev eth0 nodad

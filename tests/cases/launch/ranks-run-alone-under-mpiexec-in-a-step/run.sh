@@ -5,7 +5,7 @@
 # Cause: find_place_as_rank (479e80d) takes the inherited PMIX_NAMESPACE first, and never compares PMI_SIZE with the size that PMIx gives. With CONTROL=1 the step has no PMIx.
 . "$(dirname "$0")/../../lib.sh"
 command -v slurmd > /dev/null && command -v mpiexec.hydra > /dev/null && [ "$EUID" = 0 ] || lacks "Slurm, MPICH and root"
-native ranks.cpp
+native ../../common/world-size/ranks.cpp
 plugin=pmix; [ -z "${CONTROL:-}" ] || plugin=none
 HOME=$work timeout 90 "$checkout/tests/bootstrap/with_slurm.sh" srun --mpi=$plugin -n 1 mpiexec.hydra -launcher fork -n 3 "$work/ranks" > "$work/job" 2>&1 < /dev/null
 alone=$(grep -c '^size 1' "$work/job")

@@ -11,7 +11,7 @@
 # Seen: 8 of 8 runs, and the control in 0 of 3.
 #   With CONTROL=1 the jobs run for 1 s between the suspensions.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/timed-sums/ranks.cpp
 for job in {1..20}; do
   "$orrery" run -v --machines 6 -- "$work/ranks" 7 > "$work/log-$job" 2>&1 &
   launcher[job]=$!

@@ -12,7 +12,7 @@
 #   With CONTROL=1 there are 10 short suspensions.
 # shellcheck source=tests/cases/lib.sh
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/timed-sums/ranks.cpp
 queued() { awk -F '[\t/]' '/^SigQ/ { print $2 }' /proc/self/status; }
 before=$(queued)
 ulimit -i $((before + 256)) || cannot "the limit on pending signals can't be set"

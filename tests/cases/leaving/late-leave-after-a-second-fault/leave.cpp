@@ -1,6 +1,6 @@
 // Machine 1 is cut off. Rank 0 makes a buffer-only send to it, and leaves. Three seconds later
 // machine 2 is cut off too.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main() {
   Job job = must(Job::join());

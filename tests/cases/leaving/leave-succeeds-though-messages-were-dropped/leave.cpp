@@ -1,6 +1,6 @@
 // Rank 1 sends a message, which succeeds, and computes. Meanwhile its agent is killed and replaced.
 // It then flushes and leaves. Rank 0 acknowledges every event, gives up nothing, and receives late.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int count, char**) {
   const bool control = count > 1;

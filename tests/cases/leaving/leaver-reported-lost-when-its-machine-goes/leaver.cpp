@@ -1,6 +1,6 @@
 // Rank 2 has no business with machine 0. It leaves, which succeeds, and its machine is switched
 // off. Rank 0 waits on a wildcard for a message that rank 1 sends 8 s later.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int count, char**) {
   const bool control = count > 1;  // The leaver has a link to machine 0.

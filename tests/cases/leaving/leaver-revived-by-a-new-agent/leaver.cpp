@@ -1,6 +1,6 @@
 // Rank 1 leaves, and its process goes on with other work. Its machine's agent is then killed and
 // replaced. Rank 0 acknowledges what it is told, and then deals with rank 1.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int count, char**) {
   const bool control = count > 1;

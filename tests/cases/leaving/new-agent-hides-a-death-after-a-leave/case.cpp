@@ -1,6 +1,6 @@
 // Rank 1 leaves, and fails behind a cut. Its successor is killed, and the next one leaves for good,
 // or with LIVES=1 stays. Rank 0 waits on a wildcard.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main() {
   Job job = must(Job::join());

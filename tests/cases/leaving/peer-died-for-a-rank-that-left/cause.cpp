@@ -1,6 +1,6 @@
 // During a harmless cut, rank 0 posts a send, an atomic and a small read to rank 1. Rank 1 leaves,
 // its process exits with 1 before the leave is answered, and it is restarted. Then the cut heals.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int count, char**) {
   const bool control = count > 1;  // It exits with 0, and has no successor.

@@ -1,5 +1,5 @@
 // Rank 0 posts many reads of 1 MB from rank 1, which then leaves, or with CONTROL=1 is killed.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int, char** arguments) {
   Job job = must(Job::join());

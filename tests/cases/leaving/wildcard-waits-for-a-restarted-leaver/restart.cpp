@@ -1,6 +1,6 @@
 // Rank 1 fails by returning 1 from main, which is a clean leave, and is restarted. The successor
 // sends its result. Rank 0 waits on a wildcard, and looks at its events whenever that fails.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int count, char**) {
   const bool control = count > 1;  // The first process is killed instead.

@@ -7,8 +7,8 @@
 # Control: TRIP=20 passes.
 trip=${TRIP:-200} length=${LENGTH:-1000000} seconds=30
 . "$(dirname "$0")/../../lib.sh"
-native case.cpp
-native delay.cpp
+native ../../common/stream/case.cpp
+native ../../common/delay.cpp
 hosts 2
 export STAGE=$work
 await() { timeout 60 sh -c "until [ -e '$work/$1' ]; do sleep 0.02; done" || { cat "$work/log"; cannot "the job never reached '$1'"; }; }

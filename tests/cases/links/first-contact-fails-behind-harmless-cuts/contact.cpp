@@ -1,5 +1,5 @@
 // Two ranks that have not talked yet each send the other a message.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main() {
   Job job = must(Job::join());

@@ -6,7 +6,7 @@
 trip=${TRIP:-200}
 . "$(dirname "$0")/../../lib.sh"
 native case.cpp
-native delay.cpp
+native ../../common/delay.cpp
 hosts 2
 await() { timeout 60 sh -c "until grep -q '^$1' '$work/log'; do sleep 0.05; done" 2> /dev/null || cannot "no rank said '$1'"; }
 # Not every kernel has netem, so a relay between the switch and host 1 makes the delay.

@@ -1,5 +1,5 @@
 // Rank 0 sends 16 MB to rank 1 over a path that has begun to drop large packets.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main() {
   Job job = must(Job::join());

@@ -1,6 +1,6 @@
 // Rank 0 sends messages of 4,000 B to rank 1, whose receives are posted. Rank 1 sends 16 B back
 // every 200 ms.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int, char** arguments) {
   Job job = must(Job::join());

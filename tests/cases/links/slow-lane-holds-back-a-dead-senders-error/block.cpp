@@ -1,5 +1,5 @@
 // Rank 1 receives 16 MB from rank 0. Rank 0 gives itself a signal after 2 s.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int, char** arguments) {
   Job job = must(Job::join());

@@ -1,5 +1,5 @@
 // Rank 1 receives 16 MB from rank 0. After 2 s the rank `argv[1]` stops for `argv[2]` ms.
-#include "../slow-lane-holds-back-a-dead-senders-error/common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int, char** arguments) {
   Job job = must(Job::join());

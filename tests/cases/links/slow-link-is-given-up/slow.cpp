@@ -1,5 +1,5 @@
 // Rank 0 sends six messages of 250 KB to rank 1, whose receives are posted.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int arguments, char**) {
   Job job = must(Job::join());

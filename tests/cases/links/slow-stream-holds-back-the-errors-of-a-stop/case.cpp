@@ -1,7 +1,7 @@
 // Bytes go from rank 0 to rank 1, in `count` writes, reads or messages of `size`. After 2 s the
 // rank `victim` stops for `ms`. The other arguments: operation victim ms count size.
 // With "reply" they are writes, and rank 1 judges one message that it sends just before the stop.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int, char** arguments) {
   Job job = must(Job::join());

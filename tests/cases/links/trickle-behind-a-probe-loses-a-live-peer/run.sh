@@ -6,7 +6,7 @@
 # Control: With CONTROL=1 the link is never idle.
 . "$(dirname "$0")/../../lib.sh"
 native case.cpp
-native delay.cpp
+native ../../common/delay.cpp
 hosts 2
 # Not every kernel has netem, so a relay between the switch and host 1 makes the delay.
 on hub ip -batch - <<< "link set port1 nomaster

@@ -3,7 +3,7 @@
 # Promise: docs/contract.md: "Bad input from one rank or peer fails that party only."
 # Cause: The agent reads up to 4,096 datagrams in one go, however long that takes, and doesn't pulse meanwhile. With CONTROL=1 there is no flood.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/two-barriers/ranks.cpp
 native crowd.c -shared -fPIC -Wl,--as-needed
 LD_PRELOAD=$work/crowd "$orrery" run --verbose --ranks-per-machine 2 -- "$work/ranks" "$work/enough" < /dev/null > "$work/job" 2>&1 &
 launcher=$!

@@ -1,6 +1,6 @@
 // Rank 0 is at its cap. Ranks 2 and 3 share the other machine. Rank 2 sends tag 4 and is stopped.
 // Rank 3 sends tag 5 and then tag 6. A wildcard for tags 4 to 7 must never get 6 before 5.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int, char** arguments) {
   Job job = must(Job::join());

@@ -1,6 +1,6 @@
 // Rank 1 sends a message, which succeeds. Behind a cut it then leaves and is restarted 300 times.
 // The cut heals, and rank 0 acknowledges every event and receives.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int count, char**) {
   const int leaves = count > 1 ? 60 : 300;

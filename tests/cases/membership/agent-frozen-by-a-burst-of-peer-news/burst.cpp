@@ -1,7 +1,7 @@
 // Rank 0 has many receives posted for rank 1, its neighbour on machine 0, and keeps sending to it.
 //   roster: machine 1 has had 5,000 short-lived endpoints, and rank 0 sends it a first message.
 //   deaths: the ranks of machine 1 are all killed.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int count, char** arguments) {
   const bool roster = arguments[1] == std::string("roster");

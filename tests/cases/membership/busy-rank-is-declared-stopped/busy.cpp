@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int count, char**) {
   const int threads = count > 1 ? 100 : 2500;

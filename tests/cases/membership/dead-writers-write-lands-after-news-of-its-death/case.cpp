@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <atomic>
 
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int, char** arguments) {
   Job job = must(Job::join());

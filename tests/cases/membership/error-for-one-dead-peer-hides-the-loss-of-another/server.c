@@ -1,6 +1,6 @@
 // An endpoint has two peers. The first dies, and a wildcard fails for that. Later the second dies.
 // One more send to the first fails, unless there is an argument. Then it posts a wildcard.
-#include "party.h"
+#include "../../common/fabric/selective_party.h"
 
 int main(int argc, char** argv) {
   pid_t children[2];

@@ -1,7 +1,7 @@
 // Rank 0 posts many messages and is stopped. Rank 1 is told of that loss, and gives rank 0 up.
 // After both have resumed, rank 0 sends one new message. That must be the next that rank 1
 // receives.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 constexpr std::uint64_t fresh = 1'000'000'000;
 

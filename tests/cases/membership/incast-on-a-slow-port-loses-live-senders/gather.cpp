@@ -1,5 +1,5 @@
 // Ranks 1 to SENDERS share out BYTES, and send them to rank 0, whose receives are posted.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int, char** arguments) {
   Job job = must(Job::join());

@@ -1,6 +1,6 @@
 // Rank 0 sends two messages to rank 1, which joins only after the first has been confirmed and its
 // machine's agent has been replaced. With "leave", rank 0 leaves well after the first instead.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 namespace {
 

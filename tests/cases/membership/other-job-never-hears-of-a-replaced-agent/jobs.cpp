@@ -1,6 +1,6 @@
 // Two jobs of one rank each talk in a group of their addresses. The client's agent is killed and
 // replaced, and both acknowledge every event. The client then asks the server again.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int count, char** arguments) {
   const bool server = arguments[1] == std::string("server"), control = count > 2;

@@ -1,6 +1,6 @@
 // Two ranks share a machine. While rank 0 computes, rank 1 is killed and restarted, and then the
 // agent is killed and replaced. Rank 0 reads its events afterwards.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int count, char**) {
   const bool control = count > 1;

@@ -1,6 +1,6 @@
 // Rank 1 is stopped, and its machine's agent is killed and replaced. Rank 0 acknowledges what it
 // is told, and then deals with rank 1, which has not run since.
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int count, char**) {
   const bool control = count > 1;

@@ -5,7 +5,7 @@
 # Promise: docs/mpi.md: after a member fails by itself, the communicator's collectives fail at every member.
 # Cause: Open MPI's refusal shows only at the error handler, which is not told the communicator.
 . "$(dirname "$0")/../../lib.sh"
-mpi_program ranks.c
+mpi_program ../../common/refused-open/ranks.c
 touch "$work/first" "$work/second"
 timeout -k 2 30 "$orrery" run --machines 2 -- "$work/ranks" "$work/first" "$work/second" > "$work/job" 2>&1 < /dev/null
 cat "$work/job"

@@ -4,7 +4,7 @@
 # Promise: Contract: no wrong answers.
 # Cause: Open MPI keeps the pointer in a side file, whose name doesn't tell two handles apart.
 . "$(dirname "$0")/../../lib.sh"
-mpi_program twice.c -w
+mpi_program ../../common/two-files/twice.c -w
 mkdir "$work/a" "$work/b"
 wrong=0
 for path in "--mpi-transport open-mpi" "--mpi-transport orrery"; do

@@ -4,7 +4,7 @@
 # Cause: keep_pointer_apart (src/mpi/io/shared_pointer.cpp) lengthens the side file's name, and ignores ENAMETOOLONG. With CONTROL=1 the names are shorter.
 . "$(dirname "$0")/../../lib.sh"
 on_both_transports
-mpi_program twice.c -w
+mpi_program ../../common/two-files/twice.c -w
 orrery=$(realpath "$orrery")
 cd "$work"
 wrong=

@@ -7,7 +7,7 @@
 #   machines-of-two-address-families-lose-each-other covers only the agents' datagrams.
 # Seen: 4 of 4 runs. The control, without --listen: 0 of 2. At 1eade504: 2 of 2.
 . "$(dirname "$0")/../../lib.sh"
-mpi_program sum.c
+mpi_program ../../common/sum/sum.c
 hosts 2
 for m in 0 1; do on $m ip address add "fd00::$((m + 1))/64" dev eth0 nodad || cannot "no IPv6"; done
 machine() {

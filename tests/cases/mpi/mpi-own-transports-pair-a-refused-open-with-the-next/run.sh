@@ -5,7 +5,7 @@
 # Promise: docs/mpi.md: a collective that is refused at only some members, the opening of a file included, fails at all or ends the job.
 # Cause: `watch_calls` in hook/component.cpp calls `io::watch_refusals` only over Orrery.
 . "$(dirname "$0")/../../lib.sh"
-mpi_program ranks.c
+mpi_program ../../common/refused-open/ranks.c
 touch "$work/first" "$work/second"
 timeout -k 2 30 "$orrery" run --mpi-transport open-mpi --machines 2 -- "$work/ranks" "$work/first" "$work/second" > "$work/job" 2>&1 < /dev/null
 cat "$work/job"

@@ -11,8 +11,8 @@
 # Fix: Refuse only once the process that has connected is seen to map the changed library.
 # Seen: 7 of 7 runs. The control, without the upgrade: 0 of 2. At 1eade504: 0 of 4.
 . "$(dirname "$0")/../../lib.sh"
-mpi_program sum.c
-other_mpi openmpi-5 "$here/sum.c"
+mpi_program ../../common/sum/sum.c
+other_mpi openmpi-5 "$cases/common/sum/sum.c"
 hosts 1
 unset ORRERY_SECRET
 

@@ -3,7 +3,7 @@
 # Promise: docs/running.md: "The program may be native, an Open MPI program, or anything else." (R1)
 # Cause: The inner launcher took the outer one's OMPI_MCA_* variables for the user's. With CONTROL=1 there is no outer launcher.
 . "$(dirname "$0")/../../lib.sh"
-mpi_program sum.c
+mpi_program ../../common/short-sum/sum.c
 outer() { if [ -n "${CONTROL:-}" ]; then "$@"; else "$orrery" run --mpi-transport open-mpi -- "$@"; fi < /dev/null > "$work/said" 2>&1; }
 inner=("$orrery" run --mpi-transport open-mpi --machines 2 --ranks-per-machine 2)
 

@@ -1,7 +1,7 @@
 // Rank 0 posts many writes to rank 1, and then sends it a halo every half second for 10 s.
 #include <algorithm>
 
-#include "common.hpp"
+#include "../../common/stage.hpp"
 
 int main(int count, char** arguments) {
   Job job = must(Job::join());

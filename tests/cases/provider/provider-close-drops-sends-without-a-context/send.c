@@ -1,7 +1,7 @@
 // usage: send FOLDER receiver|sender
 // The queue is selective. The sender makes many sends without a completion and a last one with it,
 // waits for that, and closes. The receiver computes for 2 s first, unless this is the control.
-#include "side.h"
+#include "../../common/fabric/selective_side.h"
 
 enum { count = 2000, words = 1024 };
 static long values[count][words];

@@ -1,6 +1,6 @@
 // A child injects and closes its endpoint at once, and its parent counts what has arrived. The
 // messages exceed the budget for unexpected payload. With "mutual" both send, and neither receives.
-#include "party.h"
+#include "../../common/fabric/party.h"
 
 enum { count = 4000, length = 4096 };
 static uint64_t data[length / 8] = {1}, words[count][length / 8];

@@ -1,7 +1,7 @@
 // usage: writes FOLDER target|dies|lives
 // The origin finishes ten writes with remote data while the target computes. The target then reads
 // its queue.
-#include "side.h"
+#include "../../common/fabric/side.h"
 
 enum { writes = 10 };
 

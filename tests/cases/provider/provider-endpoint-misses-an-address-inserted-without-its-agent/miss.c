@@ -7,7 +7,7 @@
 #include <orrery/orrery.h>
 #include <sched.h>
 
-#include "party.h"
+#include "../../common/fabric/party.h"
 
 static pid_t find_agent(void) {
   orrery_endpoint* visitor;

@@ -1,6 +1,6 @@
 // A server closes its endpoint, which has a message that it never received, and opens another in
 // the same domain. It keeps its registered memory meanwhile, unless there is an argument.
-#include "party.h"
+#include "../../common/fabric/selective_party.h"
 
 int main(int argc, char** argv) {
   char text[32] = "", step;

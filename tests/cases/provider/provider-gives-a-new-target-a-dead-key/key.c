@@ -1,7 +1,7 @@
 // usage: key FOLDER target|origin
 // The target registers its memory, waits for the fault to pass, and opens its first endpoint. The
 // origin writes with the key that the target gives out after that.
-#include "side.h"
+#include "../../common/fabric/side.h"
 
 int main(int argc, char** argv) {
   long one = 1;

@@ -7,7 +7,7 @@
 #include <orrery/orrery.h>
 #include <sched.h>
 
-#include "party.h"
+#include "../../common/fabric/party.h"
 
 // This starts an agent if there is none, and keeps it alive.
 static pid_t visit_agent(void) {

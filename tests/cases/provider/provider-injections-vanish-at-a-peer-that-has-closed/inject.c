@@ -1,6 +1,6 @@
 // usage: inject FOLDER sender|closes|dies
 // The sender sends until an error tells it that its peer is gone. Then it injects ten messages.
-#include "side.h"
+#include "../../common/fabric/side.h"
 
 int main(int argc, char** argv) {
   long one = 1;

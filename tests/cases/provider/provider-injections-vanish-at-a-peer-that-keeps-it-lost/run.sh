@@ -5,7 +5,7 @@
 # Cause: Only Peers::take_answer marks a member as keeping this endpoint lost, and no send or injection asked.
 #   With CONTROL=1 there is no cut.
 . "$(dirname "$0")/../../lib.sh"
-gcc -O1 -w "$here/talk.c" -lfabric -o "$work/talk" || cannot "talk.c does not compile"
+gcc -O1 -w "$cases/common/fabric/talk.c" -lfabric -o "$work/talk" || cannot "talk.c does not compile"
 hosts 2
 export FI_PROVIDER_PATH=$build/lib/libfabric
 await() { for _ in {1..1200}; do [ -s "$work/$1" ] && return; sleep 0.05; done; cannot "no $1"; }

@@ -1,6 +1,6 @@
 // An endpoint's peer dies, which a receive reports. The endpoint removes that address and inserts
 // it again, as a program does to reconnect, unless there is an argument. Then it injects a message.
-#include "party.h"
+#include "../../common/fabric/selective_party.h"
 
 int main(int argc, char** argv) {
   char name[64];

@@ -5,7 +5,7 @@
 #include <fcntl.h>
 #include <orrery/orrery.h>
 
-#include "party.h"
+#include "../../common/fabric/party.h"
 
 static void await(const char* file) {
   while (access(file, F_OK) != 0) usleep(1000);

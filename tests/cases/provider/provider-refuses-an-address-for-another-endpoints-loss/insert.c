@@ -3,7 +3,7 @@
 // name and sends to it. The control closes the old endpoint first.
 #include <orrery/orrery.h>
 
-#include "party.h"
+#include "../../common/fabric/party.h"
 
 enum { rounds = 4 };
 

@@ -1,7 +1,7 @@
 // A peer registers one counter for remote writes, and one for remote reads. This process adds to
 // the first and stores in it with fi_atomic, which fetches nothing, and reads the second with
 // FI_ATOMIC_READ.
-#include "party.h"
+#include "../../common/fabric/selective_party.h"
 
 int main(int argc, char** argv) {
   const uint64_t more = argc > 1 ? FI_REMOTE_READ | FI_REMOTE_WRITE : 0;

@@ -1,7 +1,7 @@
 // usage: send FOLDER receiver|null|context
 // The queue is bound with FI_SELECTIVE_COMPLETION, and the default flags have FI_DELIVERY_COMPLETE.
 // So only failures give entries.
-#include "side.h"
+#include "../../common/fabric/selective_side.h"
 
 int main(int argc, char** argv) {
   long one = 1;

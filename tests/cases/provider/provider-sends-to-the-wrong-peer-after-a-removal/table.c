@@ -1,7 +1,7 @@
 // Four processes are peers. This one inserts two into a table, removes the first, and inserts the
 // other two without asking for their indices, which fi_av(3) fixes as the lowest unused ones: 0 and
 // 2. It then sends to the last peer. The control removes nothing.
-#include "party.h"
+#include "../../common/fabric/selective_party.h"
 
 int main(int argc, char** argv) {
   const int control = argc > 1;

@@ -1,7 +1,7 @@
 // usage: meet FOLDER OWN OTHER
 // Opens an endpoint and waits for the fault to pass. Only then does it meet the other, and send to
 // it.
-#include "side.h"
+#include "../../common/fabric/side.h"
 
 int main(int argc, char** argv) {
   long one = 1;

@@ -1,6 +1,6 @@
 // usage: inject FOLDER receiver | inject FOLDER sender BURST
 // The sender injects a burst of writes. Its peer closes, and it injects 100 more in two seconds.
-#include "side.h"
+#include "../../common/fabric/side.h"
 
 int main(int argc, char** argv) {
   long one = 1;

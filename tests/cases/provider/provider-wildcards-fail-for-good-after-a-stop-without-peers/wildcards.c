@@ -1,6 +1,6 @@
 // usage: wildcards FOLDER sender|receiver
 // The receiver takes five messages from any source. The two meet only once there is a file "go".
-#include "side.h"
+#include "../../common/fabric/side.h"
 
 enum { messages = 5 };
 

@@ -1,7 +1,7 @@
 // usage: writes FOLDER target|origin
 // The target opens its endpoint and waits for the fault to pass. Only then do the two meet. The
 // origin sends a message and makes three writes with remote data.
-#include "side.h"
+#include "../../common/fabric/side.h"
 
 int main(int argc, char** argv) {
   long one = 1;

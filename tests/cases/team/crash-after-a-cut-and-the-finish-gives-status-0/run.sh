@@ -12,7 +12,7 @@
 # Seen: 2 of 2 runs, and the control in 0 of 1.
 #   With CONTROL=1 the cut lasts 8 s.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/last-work-behind-a-cut/ranks.cpp
 hosts 3
 for m in 0 1 2; do
   on $m timeout 70 "$orrery" run --on-failure recover --machines 3 --machine-index $m --meet "$(address 0):7000" \

@@ -12,7 +12,7 @@
 # Seen: 5 of 5 runs, and the control in 0 of 5.
 #   With CONTROL=1 every process of that machine gets SIGSTOP.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/shrinking-team/ranks.cpp
 hosts 3
 for m in 0 1 2; do
   nsenter --net="/run/netns/$net-$m" "$orrery" run --on-failure recover --machines 3 --machine-index $m --meet "$(address 0):7000" -- \

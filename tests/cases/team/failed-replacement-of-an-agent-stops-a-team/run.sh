@@ -11,7 +11,7 @@
 # Seen: 5 of 5 runs, and the control in 0 of 5.
 #   With CONTROL=1 the agent's file stays.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/shrinking-team/ranks.cpp
 hosts 4
 for m in 0 1 2 3; do
   mkdir -p "$work/$m/bin" && cp "$orrery" "$orrery-agent" "$work/$m/bin" || cannot "no room for a copy"

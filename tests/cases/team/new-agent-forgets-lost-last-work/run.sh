@@ -8,7 +8,7 @@
 #   `job_status`, which others pass on, only if that very machine rejoins. With machine 0 the hub is gone too, which would have told of it.
 #   With CONTROL=1 the agent is left alone.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/last-work/ranks.cpp
 hosts 3
 await() {
   for _ in {1..1000}; do grep -qs "$2" "$work/log-$1" && return; sleep 0.02; done

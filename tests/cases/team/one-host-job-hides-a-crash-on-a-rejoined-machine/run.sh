@@ -8,7 +8,7 @@
 #   machine's own process. But the machines also exit with the status that their agents have heard from the rejoined one, of which the hub knows nothing.
 #   With CONTROL=1 it is the rank of machine 1, which has not rejoined, that crashes.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/last-work/ranks.cpp
 ORRERY_SECRET=$(head -c 16 /dev/urandom | base64)
 export ORRERY_SECRET
 await() {

@@ -12,7 +12,7 @@
 # Seen: 3 of 3 runs, and the control in 0 of 1.
 #   With CONTROL=1 only the rank is killed at first, and its machine a second later.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/last-work/ranks.cpp
 hosts 3
 start() {
   local m=$1; shift

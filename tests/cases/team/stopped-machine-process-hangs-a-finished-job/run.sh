@@ -8,7 +8,7 @@
 #   the team. Its agent goes on with its heartbeats, and is never told to finish, so the other agents wait for it, though the hub has given the machine up.
 #   With CONTROL=1 it is the same process of machine 0 that is stopped.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/last-work/ranks.cpp
 hosts 3
 await() {
   for _ in {1..1000}; do grep -qs "$2" "$work/log-$1" && return; sleep 0.02; done

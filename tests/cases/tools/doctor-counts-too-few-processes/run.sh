@@ -5,7 +5,7 @@
 # Cause: check_tasks in src/cli/doctor/checks.cpp counts too few threads, and `needs_trial` ignores this limit. With CONTROL=1 the limit is twice the need.
 . "$(dirname "$0")/../../lib.sh"
 needs_another_user
-native ranks.cpp
+native ../../common/ring-with-status/ranks.cpp
 chmod 755 "$work"
 user=$((60000 + $$ % 5000))
 shape="--machines 4 --ranks-per-machine 8"

@@ -5,7 +5,7 @@
 # Cause: src/cli/doctor/probes.cpp reads the hard RLIMIT_NPROC, but nothing raises the soft one, as is done for open files. With CONTROL=1 both are low.
 . "$(dirname "$0")/../../lib.sh"
 needs_another_user
-native ranks.cpp
+native ../../common/ring-with-status/ranks.cpp
 chmod 755 "$work"
 user=$((60000 + $$ % 5000))
 limited() { (ulimit "$([ -n "${CONTROL:-}" ] && echo -u || echo -Su)" 40; exec setpriv --reuid $user --regid $user --clear-groups "$orrery" "$@"); }

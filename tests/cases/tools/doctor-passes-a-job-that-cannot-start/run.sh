@@ -4,7 +4,7 @@
 # Cause: src/cli/doctor/checks.cpp, check_open_files: any shortfall is a warning, even below what the launcher and the agent need to start the ranks.
 #   With CONTROL=1 the limit is 4,096.
 . "$(dirname "$0")/../../lib.sh"
-native ranks.cpp
+native ../../common/reductions/ranks.cpp
 touch "$work/enough"
 limited() { (ulimit -n "$([ -n "${CONTROL:-}" ] && echo 4096 || echo "${FILES:-256}")"; exec timeout 25 "$orrery" "$@"); }
 shape=(--ranks-per-machine "${RANKS:-128}")

@@ -6,7 +6,7 @@
 #   and "never ran" is an empty folder. With CONTROL=1 the folder is removed between the jobs.
 . "$(dirname "$0")/../../lib.sh"
 hosts 2
-native ranks.cpp
+native ../../common/reductions/ranks.cpp
 touch "$work/enough"
 run() { local m=$1; shift; on $m timeout 20 "$orrery" run --machines 2 --machine-index $m --meet "$(address 0):7000" --trace "$work/t.json" "$@" -- "$work/ranks" "$work/enough"; }
 run 1 > /dev/null 2>&1 &
