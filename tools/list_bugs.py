@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Rewrites the open bugs in docs/limits.md and the README, and the journal's index from tests/cases and journal/.
+"""Rewrites the open bugs in docs/limits.md and the journal's index, from tests/cases and journal/.
 
-A file tests/cases/AREA/NAME/open has one of the KINDS on its first line, and then what a user must know. The README has the title of its page.
+A file tests/cases/AREA/NAME/open has one of the KINDS on its first line, and then what a user must know.
 With --check nothing is written, and the status is 1 if a list is out of date or a case has no page."""
 import re
 import sys
@@ -37,14 +37,6 @@ def with_list(path, lines):
     return before + BEGIN + "\n" + "\n".join(lines) + "\n" + END + rest.split(END)[1]
 
 
-def readme():
-    def short_entries(kind):
-        cases = [case for case, its_kind, _ in open_bugs() if its_kind == kind and page_of(case).exists()]
-        return [f"- [{title_of(page_of(case))}](tests/cases/{case}/run.sh)" for case in cases]
-
-    return with_list(ROOT / "README.md", by_kind(short_entries))
-
-
 def limits():
     return with_list(LIMITS, by_kind(entries))
 
@@ -78,7 +70,7 @@ def index():
 def main():
     pages = [page_of(script.parent) for script in sorted(CASES.glob("*/*/run.sh"))]
     faults = [f"{page.relative_to(ROOT)} is missing" for page in pages if not page.exists()]
-    for path, text in ((ROOT / "README.md", readme()), (LIMITS, limits()), (JOURNAL / "README.md", index())):
+    for path, text in ((LIMITS, limits()), (JOURNAL / "README.md", index())):
         if "--check" not in sys.argv:
             path.write_text(text)
         elif not path.exists() or path.read_text() != text:
