@@ -8,7 +8,8 @@
 // bit on any number of ranks and machines, since no sum's order depends on who holds a star.
 //
 // With `--on-failure recover`, it also outlives lost ranks and machines, with the same answer. All
-// that takes is `restore`, the `save` in `simulate`, and the loop in `main`.
+// that takes is `restore`, the `save` in `simulate`, and the loop in `main`. With
+// `--spare-machines`, the same lets it leave a slow machine.
 #include <algorithm>
 #include <cstdio>
 #include <numbers>
@@ -116,7 +117,8 @@ std::vector<Star> simulate(orrery::Generation& generation, const Options& option
     }
     update_gravity(generation, stars, options.angle, traffic);
     for (Star& star : stars) kick(star, time_step / 2);
-    if (step % steps_between_checkpoints == 0) must(generation.save(step, std::span{stars}));
+    if (must(generation.wants_save()) || step % steps_between_checkpoints == 0)
+      must(generation.save(step, std::span{stars}));
     if (step % 50 == 0 && generation.group().rank().value == 0)
       std::fprintf(stderr, "step %d\n", step);
   }

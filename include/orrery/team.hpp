@@ -83,7 +83,14 @@ class Generation {
   /// once the generation is revoked, and with `try_again` if `checkpoint_bytes` is too small.
   /// A rank may then try that step again. If it goes on to a later one, and another rank has saved
   /// that step, the generation is revoked.
+  ///
+  /// When a slow machine is to be replaced, it waits until all ranks have saved, and then fails
+  /// with `group_broken`. The next generation starts from this very step.
   Result<> save(std::uint64_t step, ConstBytes state);
+  /// Whether the team is waiting for a save, to replace a slow machine. Every rank calls it at the
+  /// same points, such as after each step, and gets the same answer. It waits only for the others'
+  /// previous call. If it fails, the generation is revoked.
+  Result<bool> wants_save();
   /// A step before which no later generation starts. It is `step()`, or one that this generation
   /// has saved, however far the team has come without it.
   [[nodiscard]] std::uint64_t confirmed() const;

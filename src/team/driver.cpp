@@ -4,6 +4,7 @@
 
 #include "base/secret.hpp"
 #include "rank/api/errors.hpp"
+#include "rank/api/machine_pace.hpp"
 #include "rank/memory/page_check.hpp"
 #include "team/streaming_copy.hpp"
 #include "wire/team_note.hpp"
@@ -38,8 +39,10 @@ Environment environment_for(JobHost& host, const TeamPlan& plan) {
   }
   const int rack = plan.rack >= 0 ? plan.rack : -1 - machines[world.rank().value];
   const bool follows_crash = std::getenv(wire::team_crashed_variable) != nullptr;
+  const bool may_choose = plan.slots < world.size() && !host.job().restarted();
   return {.host = host,
-          .self = {world.rank(), token, rack, plan.checkpoint_bytes, follows_crash},
+          .self = {world.rank(), token, rack, plan.checkpoint_bytes, follows_crash,
+                   may_choose ? rank::try_core_at_start() : wire::Share{0}},
           .shape = {static_cast<std::uint32_t>(plan.slots),
                     static_cast<std::uint32_t>(plan.fewest_slots),
                     static_cast<std::uint32_t>(plan.copies)},
@@ -86,10 +89,7 @@ Result<std::unique_ptr<Attempt>> Driver::next() {
   Lock lock(mutex_);
   if (last_given_ > 0 && member_.view()->number == last_given_) member_.revoke();
   doze_.rouse();
-  progress_.wait(lock, [&] {
-    return has_ended() ||
-           (member_.view()->number > last_given_ && member_.checkpoints().restored());
-  });
+  await_slot(lock);
   if (has_ended()) return ended();
 
   const SharedView& view = member_.view();
@@ -103,6 +103,20 @@ Result<std::unique_ptr<Attempt>> Driver::next() {
     attempt->shards.push_back({Rank{static_cast<std::int32_t>(id.slot)}, shard->bytes()});
   }
   return attempt;
+}
+
+void Driver::await_slot(Lock& lock) {
+  while (!has_ended() &&
+         (member_.view()->number <= last_given_ || !member_.checkpoints().restored())) {
+    if (!member_.wants_trial()) {
+      progress_.wait(lock);
+      continue;
+    }
+    lock.unlock();
+    const wire::Share lost = rank::try_core();
+    lock.lock();
+    survives([&] { member_.note_trial(lost); });
+  }
 }
 
 Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
@@ -143,12 +157,25 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   lock.lock();
   if (!is_current(view)) return revoked(view);
   host_.store().put(member_.checkpoints().next_shard(), std::move(*shard));
-  attempt.endpoint->spread_saves_over(spread);
-  if (!survives([&] { member_.save(label); })) return error(Operation::group, rank::out_of_memory);
+  const bool pauses = member_.wants_pause() && !label.last;
+  attempt.endpoint->spread_saves_over(pauses ? Duration() : spread);
+  if (!survives([&] { member_.save(label, pauses); }))
+    return error(Operation::group, rank::out_of_memory);
   publish_confirmed_step();
   attempt.last_step = label.step;
   doze_.rouse();
-  return {};
+  if (!pauses) return {};
+  progress_.wait(lock, [&] { return !is_current(view) || !member_.checkpoints().is_paused(); });
+  return is_current(view) ? Result<>() : revoked(view);
+}
+
+Result<bool> Driver::wants_save(Attempt& attempt) {
+  if (const auto ready = prepare_to_agree(attempt); !ready) return tl::unexpected(ready.error());
+  if (!attempt.view->has_idle_machine) return false;
+  Lock lock(mutex_);
+  const bool wants = member_.wants_pause();
+  lock.unlock();
+  return attempt.save_poll.ask(*attempt.agreeing, wants);
 }
 
 Result<std::uint64_t> Driver::agree(Attempt& attempt, std::uint64_t bits) {
@@ -165,14 +192,17 @@ Result<std::uint64_t> Driver::agree(Attempt& attempt, std::uint64_t bits) {
   return revoked(view);
 }
 
-Result<> Driver::reach(Attempt& attempt, Agreement& agreement) {
+Result<> Driver::prepare_to_agree(Attempt& attempt) {
   // The messages of a further call must not meet the barrier of one that has failed.
   if (const Lock lock(mutex_); !is_current(*attempt.view)) return revoked(*attempt.view);
-  if (!attempt.agreeing) {
-    auto group = attempt.endpoint->group().with_context(wire::team_agreement_context);
-    if (!group) return tl::unexpected(group.error());
-    attempt.agreeing = std::move(*group);
-  }
+  if (attempt.agreeing) return {};
+  return attempt.endpoint->group().with_context(wire::team_agreement_context).map([&](Group group) {
+    attempt.agreeing = std::move(group);
+  });
+}
+
+Result<> Driver::reach(Attempt& attempt, Agreement& agreement) {
+  if (auto ready = prepare_to_agree(attempt); !ready) return ready;
   auto combined =
       attempt.agreeing->allreduce(std::span(&agreement.bits, 1), Reduction::bitwise_and);
   if (!combined) return combined;
@@ -209,7 +239,8 @@ Ending Driver::outcome() {
 auto Driver::standing() const {
   const Checkpoints& checkpoints = member_.checkpoints();
   return std::tuple(member_.view()->number, member_.revoked(), has_ended(),
-                    checkpoints.confirmed_sequence(), checkpoints.held_count());
+                    checkpoints.confirmed_sequence(), checkpoints.held_count(),
+                    checkpoints.is_paused(), member_.wants_trial());
 }
 
 void Driver::run() {

@@ -14,6 +14,7 @@
 #include "team/job_host.hpp"
 #include "team/reports.hpp"
 #include "team/save_cadence.hpp"
+#include "team/save_poll.hpp"
 
 namespace orrery::team {
 
@@ -33,6 +34,7 @@ struct Attempt {
   SaveCadence cadence;
   std::optional<Group> agreeing;  ///< The slots again, in the context for `agree`.
   std::uint64_t agreements = 0;
+  SavePoll save_poll;
 };
 
 class Driver : public std::enable_shared_from_this<Driver> {
@@ -50,6 +52,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
 
   Result<std::unique_ptr<Attempt>> next();
   Result<> save(Attempt& attempt, Label label, ConstBytes state);
+  Result<bool> wants_save(Attempt& attempt);
   Result<std::uint64_t> agree(Attempt& attempt, std::uint64_t bits);
   Result<> finish(Attempt& attempt);
   void revoke(const View& view);
@@ -58,6 +61,10 @@ class Driver : public std::enable_shared_from_this<Driver> {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  /// A spare's waiting thread is on the core that its work would have, so it makes the trials.
+  void await_slot(Lock& lock);
+  /// Readies `agreeing`. Fails once the generation is revoked.
+  Result<> prepare_to_agree(Attempt& attempt);
   /// Succeeds once every slot has recorded the agreement.
   Result<> reach(Attempt& attempt, Agreement& agreement);
   void run();

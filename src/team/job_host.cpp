@@ -1,5 +1,6 @@
 #include "team/job_host.hpp"
 
+#include "rank/api/machine_pace.hpp"
 #include "rank/api/sibling.hpp"
 
 namespace orrery::team {
@@ -15,6 +16,7 @@ void JobHost::poll(Member& member) {
     }
   }
   advance_transfers(member);
+  if (member.wants_pace()) member.note_pace(rank::pace_of_machine(job_.world()));
   is_preparing_ = keep_memory_ready(member);
   open_ahead(member);
   leavers_.remove_if([](Leaver& leaver) {

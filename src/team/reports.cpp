@@ -89,7 +89,7 @@ void Reporter::observe(const Member& member, Instant now, const std::string& tro
   figures_.clear();
   if (!speaks || view.number == 1) return;
   post_figures();
-  tell(running, describe(recoveries_.front()));
+  tell(running, describe(recoveries_.front(), view.reliefs));
 }
 
 void Reporter::note_recovery(const View& view, Duration took) {
@@ -124,18 +124,26 @@ void Reporter::mark_spare(const Member& member) {
   }
 }
 
-std::string Reporter::describe(const wire::TeamRecovery& recovery) const {
+std::string Reporter::describe(const wire::TeamRecovery& recovery,
+                               std::span<const Relief> reliefs) const {
+  const auto machines_of = [this](const auto& items, auto rank_of) {
+    std::vector<int> machines;
+    for (const auto& item : items) {
+      const int machine = job_.machine_of(std::invoke(rank_of, item));
+      if (std::ranges::count(machines, machine) == 0) machines.push_back(machine);
+    }
+    return list("machine", machines);
+  };
   std::vector<int> ranks;
-  std::vector<int> machines;
-  for (const Rank rank : recovery.lost) {
-    ranks.push_back(rank.value);
-    const int machine = job_.machine_of(rank);
-    if (std::ranges::count(machines, machine) == 0) machines.push_back(machine);
-  }
+  std::ranges::transform(recovery.lost, std::back_inserter(ranks), &Rank::value);
   const std::string loss = ranks.empty() ? ""
                                          : fmt::format("lost {} on {}; ", list("rank", ranks),
-                                                       list("machine", machines));
-  return fmt::format("{}went back to step {} in {:.2f} s, as generation {} with {} ranks", loss,
+                                                       machines_of(recovery.lost, std::identity()));
+  const std::string move = reliefs.empty() ? "went back to"
+                                           : fmt::format("moved the work of slow {} to {} at",
+                                                         machines_of(reliefs, &Relief::from),
+                                                         machines_of(reliefs, &Relief::to));
+  return fmt::format("{}{} step {} in {:.2f} s, as generation {} with {} ranks", loss, move,
                      recovery.step, recovery.milliseconds / 1e3, recovery.generation,
                      recovery.size);
 }

@@ -26,7 +26,8 @@ class Reporter {
   void observe(const Member& member, Instant now, const std::string& trouble);
 
  private:
-  [[nodiscard]] std::string describe(const wire::TeamRecovery& recovery) const;
+  [[nodiscard]] std::string describe(const wire::TeamRecovery& recovery,
+                                     std::span<const Relief> reliefs) const;
   void note_recovery(const View& view, Duration took);
   void post_figures();
   void mark_spare(const Member& member);

@@ -109,6 +109,13 @@ Result<> Generation::save(std::uint64_t step, ConstBytes state) {
   });
 }
 
+Result<bool> Generation::wants_save() {
+  auto wanted =
+      within_memory(Operation::group, [&] { return attempt_->driver->wants_save(*attempt_); });
+  if (!wanted) revoke();  // The others may have had an answer, and would wait for this rank.
+  return wanted;
+}
+
 std::uint64_t Generation::confirmed() const {
   return *attempt_->confirmed_step;
 }

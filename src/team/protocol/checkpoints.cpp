@@ -23,10 +23,11 @@ void Checkpoints::reset() {
   ready_ = confirmed_ = view().base;
   ready_sequence_ = confirmed_sequence_ = 0;
   ready_children_.clear();
-  repeat_at_ = tell_of_skip_at_ = never;
+  repeat_at_ = tell_of_skip_at_ = pause_ends_at_ = never;
+  pause_ = Pause::none;
   skipped_step_ = 0;
   wanted_repair_ = late_repair_ = Repair::none;
-  mislabelled_ = repair_is_due_ = false;
+  mislabelled_ = repair_is_due_ = pause_has_failed_ = allows_change_ = change_is_due_ = false;
 }
 
 void Checkpoints::start() {
@@ -85,8 +86,12 @@ void Checkpoints::describe(Promise& promise) const {
   for (const auto& [shard, label] : held_) promise.held.push_back(shard);
 }
 
-void Checkpoints::save(Label label) {
+void Checkpoints::save(Label label, bool pauses) {
   ORRERY_INVARIANT(can_save());
+  if (pauses && !label.last) {
+    pause_ = Pause::kept;
+    pause_ends_at_ = environment_.now + environment_.patience / 2;
+  }
   const ShardId shard = next_shard();
   for (const Rank holder : std::span(view().holders[shard.slot]).subspan(1)) {
     environment_.host.send_shard(holder, shard);
@@ -111,7 +116,7 @@ void Checkpoints::hear(Rank from, const Ready& ready) {
   if (ready.sequence <= confirmed_sequence_) {
     environment_.send(from, Confirmed{confirmed_sequence_});
   } else if (ready.sequence == confirmed_sequence_ + 1) {
-    ready_children_[from] = ready.label;
+    ready_children_[from] = ready;
     ask_for(ready.repair);
     advance();
   }
@@ -136,6 +141,10 @@ void Checkpoints::hear(Skipped skipped) {
 
 void Checkpoints::tick() {
   if (frozen_) return;
+  if (environment_.now >= pause_ends_at_) {
+    pause_ = Pause::given_up;
+    pause_ends_at_ = never;
+  }
   if (environment_.now >= repeat_at_) report();
   if (environment_.now >= tell_of_skip_at_) tell_of_skip();
 }
@@ -158,18 +167,26 @@ std::vector<ShardId> Checkpoints::shards_of(std::uint32_t sequence) const {
   return shards;
 }
 
+Pause Checkpoints::pause_of_subtree() const {
+  Pause least = duties().slot == no_slot ? Pause::kept : pause_;
+  for (const auto& [child, ready] : ready_children_) least = std::min(least, ready.pause);
+  return least;
+}
+
 void Checkpoints::advance() {
   if (frozen_ || !environment_.is_participant()) return;
   if (ready_sequence_ == confirmed_sequence_) become_ready();
   if (ready_sequence_ == confirmed_sequence_ || repeat_at_ != never) return;
   if (ready_children_.size() < children().size()) return;
-  for (const auto& [child, label] : ready_children_) mislabelled_ |= label != ready_.label;
+  for (const auto& [child, ready] : ready_children_) mislabelled_ |= ready.label != ready_.label;
   if (mislabelled_) return;
   if (parent() != no_rank) return report();
 
   repair_is_due_ = wanted_repair_ != Repair::none && !ready_.label.last &&
                    ready_sequence_ > (wanted_repair_ == Repair::urgent ? 1 : view().repair_after);
-  if (!repair_is_due_ || !view().lacks_copies) confirm();
+  pause_has_failed_ = pause_of_subtree() == Pause::given_up;
+  change_is_due_ = allows_change_ && pause_of_subtree() == Pause::kept;
+  if (!change_is_due_ && (!repair_is_due_ || !view().lacks_copies)) confirm();
 }
 
 void Checkpoints::become_ready() {
@@ -186,7 +203,8 @@ void Checkpoints::become_ready() {
 }
 
 void Checkpoints::report() {
-  environment_.send(parent(), Ready{ready_sequence_, ready_.label, wanted_repair_});
+  environment_.send(parent(),
+                    Ready{ready_sequence_, ready_.label, wanted_repair_, pause_of_subtree()});
   repeat_at_ = environment_.now + repeat_interval;
 }
 
@@ -217,7 +235,8 @@ void Checkpoints::confirm() {
   confirmed_ = ready_;
   confirmed_sequence_ = ready_sequence_;
   ready_children_.clear();
-  repeat_at_ = tell_of_skip_at_ = never;
+  repeat_at_ = tell_of_skip_at_ = pause_ends_at_ = never;
+  pause_ = Pause::none;
   skipped_step_ = 0;
   // No view is repaired before it has a checkpoint of its own.
   if (confirmed_sequence_ > 1) wanted_repair_ = std::exchange(late_repair_, Repair::none);

@@ -10,10 +10,14 @@
 // So it holds at most two checkpoints, and one of them is complete on all holders. In any state,
 // `freeze` stops it for the rest of the view. It then neither becomes ready nor drops anything, so
 // what it tells a leader stays true.
+//
+// A slot may pause from its save until the confirmation. If all do, the root can end the view in
+// place of confirming, and the next starts from that checkpoint with no step to repeat.
 #pragma once
 
 #include <map>
 #include <span>
+#include <utility>
 
 #include "team/protocol/environment.hpp"
 
@@ -47,10 +51,21 @@ class Checkpoints {
   /// had. That is the moment at which a change of view loses the least work. A view that lacks
   /// copies then leaves it to its successor to confirm the checkpoint, with all of them.
   [[nodiscard]] bool repair_is_due() const { return repair_is_due_; }
+  /// Whether one has just become whole with all slots paused, while the root allows a change.
+  [[nodiscard]] bool change_is_due() const { return change_is_due_; }
+  [[nodiscard]] bool is_paused() const { return !frozen_ && pause_ == Pause::kept; }
+  /// Whether it knows of a slot that has saved since the last confirmation.
+  [[nodiscard]] bool is_saving() const {
+    return !ready_children_.empty() ||
+           (!held_.empty() && held_.rbegin()->first.checkpoint > confirmed_.id);
+  }
+  /// Tells the root, once, that a slot has tired of its pause.
+  bool take_failed_pause() { return std::exchange(pause_has_failed_, false); }
+  void allow_change(bool allows) { allows_change_ = allows; }
   void describe(Promise& promise) const;
 
   /// The host holds `next_shard`.
-  void save(Label label);
+  void save(Label label, bool pauses);
   void shard_arrived(ShardId shard, Label label);
   /// This slot will never save that step. It can save.
   void skip(std::uint64_t step) { hear(Skipped{confirmed_sequence_ + 1, step}); }
@@ -61,7 +76,7 @@ class Checkpoints {
 
   void tick();
   [[nodiscard]] Instant deadline() const {
-    return frozen_ ? never : std::min(repeat_at_, tell_of_skip_at_);
+    return frozen_ ? never : std::min({repeat_at_, tell_of_skip_at_, pause_ends_at_});
   }
 
  private:
@@ -70,6 +85,7 @@ class Checkpoints {
   [[nodiscard]] Rank parent() const { return duties().parent; }
   [[nodiscard]] std::span<const Rank> children() const { return duties().children; }
   [[nodiscard]] std::vector<ShardId> shards_of(std::uint32_t sequence) const;
+  [[nodiscard]] Pause pause_of_subtree() const;
   void advance();
   void become_ready();
   void report();
@@ -86,7 +102,7 @@ class Checkpoints {
   Checkpoint confirmed_;
   std::uint32_t ready_sequence_ = 0;
   std::uint32_t confirmed_sequence_ = 0;
-  std::map<Rank, Label> ready_children_;
+  std::map<Rank, Ready> ready_children_;
   Instant repeat_at_ = never;       ///< Set while it has reported, and waits for the confirmation.
   std::uint64_t skipped_step_ = 0;  ///< The latest of any slot since the last confirmation.
   Instant tell_of_skip_at_ = never;
@@ -95,6 +111,13 @@ class Checkpoints {
   Repair wanted_repair_{};
   Repair late_repair_{};  ///< Asked for since the report, so it rides on the next checkpoint.
   bool repair_is_due_ = false;
+
+  Pause pause_ = Pause::none;
+  /// A program may have one slot wait for another between their saves, so a pause must end.
+  Instant pause_ends_at_ = never;
+  bool pause_has_failed_ = false;
+  bool allows_change_ = false;
+  bool change_is_due_ = false;
 };
 
 }  // namespace orrery::team

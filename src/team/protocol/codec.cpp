@@ -21,6 +21,9 @@ auto fields(Checkpoint& it) {
 auto fields(Transfer& it) {
   return std::tie(it.shard, it.from, it.to);
 }
+auto fields(Relief& it) {
+  return std::tie(it.from, it.to);
+}
 auto fields(Ballot& it) {
   return std::tie(it.round, it.leader);
 }
@@ -40,14 +43,14 @@ auto fields(Deaths& it) {
 auto fields(View& it) {
   return std::tie(it.number, it.outcome, it.shape, it.base, it.agreed, it.transfers, it.lost,
                   it.needed, it.lacks_copies, it.cramped, it.futile_views, it.deaths,
-                  it.repair_after);
+                  it.repair_after, it.slow, it.reliefs);
 }
 auto fields(Promise& it) {
   // The lists come last, so that they shift no other field from its column.
   return std::tie(it.rank, it.token, it.address, it.machine, it.rack, it.checkpoint_bytes,
                   it.accepted_in, it.accepted, it.ready, it.confirmed, it.agreed, it.saw_fault,
-                  it.repairs, it.is_newcomer, it.follows_crash, it.is_leaving, it.suspects,
-                  it.silent, it.unreliable, it.cramped, it.held);
+                  it.repairs, it.is_newcomer, it.follows_crash, it.is_leaving, it.lost_at_start,
+                  it.suspects, it.silent, it.unreliable, it.cramped, it.held, it.slow, it.sound);
 }
 auto fields(SweepRequest& it) {
   return std::tie(it.phase, it.ballot, it.proposal, it.obstacle, it.targets, it.path);
@@ -66,10 +69,22 @@ auto fields(CatchUp& it) {
   return std::tie(it.view);
 }
 auto fields(Hello& it) {
-  return std::tie(it.token, it.repair);
+  return std::tie(it.token, it.repair, it.trial);
 }
 auto fields(Ready& it) {
-  return std::tie(it.sequence, it.label, it.repair);
+  return std::tie(it.sequence, it.label, it.repair, it.pause);
+}
+auto fields(Confirmed& it) {
+  return std::tie(it.sequence, it.shard_mebibytes, it.asks_for_trial);
+}
+auto fields(Paces::Machine& it) {
+  return std::tie(it.speaker, it.pace.stolen, it.pace.ranks, it.pace.links);
+}
+auto fields(Paces::Trial& it) {
+  return std::tie(it.rank, it.lost);
+}
+auto fields(Paces& it) {
+  return std::tie(it.machines, it.trials);
 }
 auto fields(Probe& it) {
   return std::tie(it.failed_in, it.is_answer, it.padding);
@@ -258,6 +273,8 @@ class Reader {
   static bool is_sound(const Phase& phase) { return phase <= Phase::decide; }
   static bool is_sound(const Ending& outcome) { return outcome <= Ending::keeps_crashing; }
   static bool is_sound(const Repair& repair) { return repair <= Repair::urgent; }
+  static bool is_sound(const Pause& pause) { return pause <= Pause::kept; }
+  static bool is_sound(const Alert& alert) { return alert.concern <= Concern::change; }
   static bool is_sound(const SweepReply& reply) { return !reply.path.empty(); }
   static bool is_sound(const Ended& ended) { return ended.outcome != Ending::running; }
   static bool is_sound(const SweepRequest& request) {

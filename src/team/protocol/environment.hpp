@@ -41,6 +41,7 @@ struct Identity {
   std::int32_t rack = 0;
   std::uint64_t checkpoint_bytes = 0;
   bool follows_crash = false;  ///< Whether the rank's previous process has died by its own doing.
+  wire::Share lost_at_start = 0;  ///< Of its time, in a trial of its core.
 };
 
 struct Environment {

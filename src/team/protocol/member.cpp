@@ -219,7 +219,10 @@ void Member::tick() {
     if (checkpoints_.confirmed_sequence() > 1) flaps_.note_progress();
     ask_for_repairs();
     release_leavers();
-    if (checkpoints_.mislabelled() || checkpoints_.incomplete() || checkpoints_.repair_is_due()) {
+    if (checkpoints_.take_failed_pause()) lookout_.back_off();
+    checkpoints_.allow_change(wants_pause());
+    if (checkpoints_.mislabelled() || checkpoints_.incomplete() || checkpoints_.repair_is_due() ||
+        checkpoints_.change_is_due()) {
       revoke();
     }
     checkpoints_.tick();
@@ -277,7 +280,9 @@ void Member::hear(Rank from, Hello hello) {
     if (view()->has_participant(from) || checkpoints_.confirmed_sequence() == 0) return revoke();
   }
   checkpoints_.ask_for(hello.repair);
-  environment_.send(from, Confirmed{checkpoints_.confirmed_sequence()});
+  if (hello.trial != untried) lookout_.hear(Paces{.trials = {{from, hello.trial}}});
+  environment_.send(from, Confirmed{.sequence = checkpoints_.confirmed_sequence(),
+                                    .asks_for_trial = lookout_.concern() != Concern::none});
 }
 
 void Member::hear(Rank from, const Ready& ready) {
@@ -288,6 +293,7 @@ void Member::hear(Rank from, Confirmed confirmed) {
   if (is_bystander()) {
     term_.contact = from;
     term_.lost_participants.clear();
+    if (confirmed.asks_for_trial && environment_.is_member()) lookout_.ask_for_trial();
     // As at a participant, the patience begins only once a silence is no longer harmless.
     term_.waiting_since = environment_.now + phase_limit;
   }
@@ -356,7 +362,8 @@ SweepReply Member::answer(const SweepRequest& request) {
 std::optional<Promise> Member::promise() {
   const std::optional<Address> address = environment_.host.next_address();
   if (!address) return std::nullopt;
-  const auto& [rank, token, rack, checkpoint_bytes, follows_crash] = environment_.self;
+  const auto& [rank, token, rack, checkpoint_bytes, follows_crash, lost_at_start] =
+      environment_.self;
   Promise promise{.rank = rank,
                   .token = token,
                   .address = *address,
@@ -371,13 +378,15 @@ std::optional<Promise> Member::promise() {
                   .saw_fault = term_.saw_fault,
                   .is_newcomer = !has_been_member_,
                   .follows_crash = follows_crash,
-                  .is_leaving = is_leaving()};
+                  .is_leaving = is_leaving(),
+                  .lost_at_start = lost_at_start};
   std::ranges::copy_if(promise.suspects, std::back_inserter(promise.silent), [&](Rank suspect) {
     return environment_.reachable(environment_.layout().ranks_on(environment_.machine_of(suspect)))
         .empty();
   });
   checkpoints_.describe(promise);
   flaps_.describe(promise);
+  if (checkpoints_.change_is_due()) lookout_.describe(promise);
   term_.suspected_at_promise = environment_.suspected;
   return promise;
 }
@@ -415,6 +424,7 @@ void Member::adopt(SharedView view, const std::function<void()>& pass_on) {
   proposer_.stop();
   relay_.clear();
   checkpoints_.reset();
+  lookout_.reset();
   if (environment_.view->outcome != Ending::running) return end(environment_.view->outcome);
   if (is_leaving() && !environment_.is_member()) has_left_ = true;
 
@@ -571,7 +581,7 @@ void Member::say_hello() {
     repair =
         view()->number - asked_for_repair_in_ < urgent_repairs ? Repair::urgent : Repair::routine;
   }
-  environment_.send(*contact, Hello{environment_.self.token, repair});
+  environment_.send(*contact, Hello{environment_.self.token, repair, lookout_.take_trial()});
 }
 
 bool Member::wants_repair() const {

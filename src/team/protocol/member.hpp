@@ -18,6 +18,7 @@
 #include "team/protocol/election.hpp"
 #include "team/protocol/flap_damper.hpp"
 #include "team/protocol/flood.hpp"
+#include "team/protocol/lookout.hpp"
 #include "team/protocol/proposer.hpp"
 
 namespace orrery::team {
@@ -47,7 +48,18 @@ class Member {
   [[nodiscard]] bool lingers() const {
     return is_leaving() && !has_left_ && outcome_ == Ending::running;
   }
-  void save(Label label) { checkpoints_.save(label); }
+  /// A slot that `pauses` does no further work for as long as its checkpoints say `is_paused`.
+  void save(Label label, bool pauses = false) { checkpoints_.save(label, pauses); }
+  /// Whether the next save should pause, so that a slow machine can be replaced.
+  [[nodiscard]] bool wants_pause() const { return lookout_.concern() == Concern::change; }
+  /// The host should ask at least once a second, and then give this machine's pace.
+  [[nodiscard]] bool wants_pace() const {
+    return !revoked() && environment_.is_participant() && lookout_.wants_pace();
+  }
+  void note_pace(wire::Pace pace) { lookout_.note_pace(std::move(pace), checkpoints_.is_saving()); }
+  /// The host should then compute for a moment, and tell what share of that time it has lost.
+  [[nodiscard]] bool wants_trial() const { return !revoked() && lookout_.wants_trial(); }
+  void note_trial(wire::Share lost) { lookout_.note_trial(lost); }
   /// That member has less room than others, and too little for a shard.
   void note_cramped(Rank rank) { term_.cramped.insert(rank); }
   void skip(std::uint64_t step) { checkpoints_.skip(step); }
@@ -84,6 +96,8 @@ class Member {
   void hear(Rank from, Probe probe);
   void hear(Rank from, Leaving leaving);
   void hear(Rank from, Released released);
+  void hear(Rank /*from*/, Paces paces) { lookout_.hear(std::move(paces)); }
+  void hear(Rank /*from*/, Alert alert) { lookout_.hear(alert); }
 
   /// For a message from a later view. Returns whether it has led to that view, and is dealt with.
   bool learn_from(Rank from, const Message& message);
@@ -132,6 +146,7 @@ class Member {
   Proposer proposer_{environment_};
   Relay relay_{environment_};
   FlapDamper flaps_{environment_};
+  Lookout lookout_{environment_};
   std::optional<Flood> flood_;
   Ending outcome_ = Ending::running;
   std::uint32_t finished_in_ = 0;

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "team/protocol/view.hpp"
+#include "wire/pace.hpp"
 
 namespace orrery::team {
 
@@ -31,6 +32,15 @@ struct Doubt {
 /// urgent. One that may never be granted, as under a lasting cut, is routine.
 enum class Repair : std::uint8_t { none, routine, urgent };
 
+/// Whether slots wait in a save, so that a new view would repeat no step. The least counts.
+enum class Pause : std::uint8_t { given_up, none, kept };
+
+/// What the root of the participants' tree thinks of the machines' speed.
+enum class Concern : std::uint8_t { none, suspicion, change };
+
+/// In place of the share of its time that a process has lost in a trial.
+inline constexpr wire::Share untried = 0xffff;
+
 /// A process's answer to a prepare. It counts as a vote only if the view names the process.
 struct Promise {
   Rank rank;
@@ -52,8 +62,13 @@ struct Promise {
   bool saw_fault = false;     ///< Whether it has lost touch with any process during this view.
   bool repairs = false;       ///< Whether it has revoked this view for a repair.
   bool is_newcomer = false;   ///< Whether no view has ever named it, as after a restart.
-  bool follows_crash = false;  ///< As in its `Identity`.
-  bool is_leaving = false;     ///< It votes, but the next view is planned without it.
+  bool follows_crash = false;     ///< As in its `Identity`.
+  bool is_leaving = false;        ///< It votes, but the next view is planned without it.
+  wire::Share lost_at_start = 0;  ///< As in its `Identity`.
+  /// From a root that has revoked this view for a change: the machines to replace, the worst first,
+  /// and those that may stand in, the best first.
+  std::vector<std::int32_t> slow;
+  std::vector<std::int32_t> sound;
 };
 
 /// A process that a request has passed through, and that process's own number for the request.
@@ -96,6 +111,7 @@ struct CatchUp {
 struct Hello {
   Token token;
   Repair repair{};  ///< If the next view would give it a vote or work that it lacks.
+  wire::Share trial = untried;
 };
 
 /// To the parent in the participants' tree: the sender's whole subtree holds its shards.
@@ -103,6 +119,7 @@ struct Ready {
   std::uint32_t sequence = 0;
   Label label;
   Repair repair{};
+  Pause pause = Pause::none;
 };
 
 /// Both ways along that tree: a slot has gone past that step without saving it. So if the
@@ -124,6 +141,26 @@ struct Confirmed {
   std::uint32_t sequence = 0;
   /// The sender's longest shard, for which a spare keeps memory ready. Only the hosts use it.
   std::uint32_t shard_mebibytes = 0;
+  bool asks_for_trial = false;  ///< Only in the answer to a `Hello`.
+};
+
+/// To the parent in that tree: what has been measured since the sender's last.
+struct Paces {
+  struct Machine {
+    Rank speaker;
+    wire::Pace pace;
+  };
+  struct Trial {
+    Rank rank;
+    wire::Share lost = 0;
+  };
+  std::vector<Machine> machines;
+  std::vector<Trial> trials;
+};
+
+/// To the children in that tree, again and again while there is a concern.
+struct Alert {
+  Concern concern{};
 };
 
 /// To some participants, whatever their view: this process leaves a team that is running.
@@ -144,7 +181,7 @@ struct Ended {
 struct Message {
   std::uint32_t view = 0;  ///< The number of the sender's.
   std::variant<SweepRequest, SweepReply, Revoke, CatchUp, Hello, Ready, Confirmed, Ended, Skipped,
-               Probe, Leaving, Released>
+               Probe, Leaving, Released, Paces, Alert>
       body;
 };
 

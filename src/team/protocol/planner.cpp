@@ -4,7 +4,7 @@
 #include <set>
 
 #include "team/protocol/deaths.hpp"
-#include "team/protocol/placement.hpp"
+#include "team/protocol/relief.hpp"
 
 namespace orrery::team {
 namespace {
@@ -141,8 +141,11 @@ Assignment assign(const View& view, const Promises& promises, const Machines& ba
         rank, promise.machine, promise.rack};
   }
   const std::map<Rank, Blame> blame = blame_among(promises, next.deaths);
-  std::ranges::stable_sort(assignment.spares, {},
-                           [&](const Location& spare) { return blame.at(spare.rank); });
+  std::vector<std::size_t> slowness(view.entries.size());
+  for (std::size_t place = 0; const Rank rank : next.slow) slowness[rank.value] = ++place;
+  std::ranges::stable_sort(assignment.spares, {}, [&](const Location& spare) {
+    return std::pair(blame.at(spare.rank), slowness[spare.rank.value]);
+  });
   std::size_t filled =
       assignment.owners.size() - std::ranges::count(assignment.owners, no_rank, &Location::rank);
   auto spare = assignment.spares.begin();
@@ -222,12 +225,15 @@ std::set<Rank> excuse(const View& next, const Machines& barred, const Promises& 
 bool plan_transfers(View& next, const Sources& sources, const Promises& promises,
                     const Cuts& cuts) {
   std::map<Rank, int> load;
+  std::set<Rank> relieved;
+  for (const Relief& relief : next.reliefs) relieved.insert(relief.from);
   for (Slot shard = 0; shard < sources.size(); ++shard) {
     for (const Rank holder : next.holders[next.heir_of(shard)]) {
       const Promise& receiver = promises.at(holder);
       if (std::ranges::count(sources[shard], &receiver) > 0) continue;
       const Promise& source = *std::ranges::min(sources[shard], {}, [&](const Promise* candidate) {
-        return std::pair(cuts.separate(*candidate, receiver), load[candidate->rank]);
+        return std::tuple(cuts.separate(*candidate, receiver), relieved.contains(candidate->rank),
+                          load[candidate->rank]);
       });
       if (cuts.separate(source, receiver)) return false;
       ++load[source.rank];
@@ -246,6 +252,11 @@ void compare(const View& view, const Promises& promises, View& next) {
     const bool survives = next.names(owner, view.entries[owner.value].token);
     if (!survives || next.duties[owner.value].slot == no_slot) lost.insert(owner);
   }
+  for (const Relief& relief : next.reliefs) {
+    lost.erase(relief.from);
+    next.slow.push_back(relief.from);
+  }
+  std::erase_if(next.slow, [&](Rank rank) { return next.duties[rank.value].slot != no_slot; });
   next.lost.assign(lost.begin(), lost.end());
   if (keeps_crashing(next.deaths)) next.outcome = Ending::keeps_crashing;
 
@@ -277,6 +288,7 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
       View{.number = view.number + 1, .shape = shape, .base = *base, .layout = view.layout});
   next->agreed = choose_agreement(view, promises);
   next->cramped = cramped_among(view, promises);
+  next->slow = slow_among(view, promises, shape);
   next->deaths = record_deaths(view, promises, base->id);
   next->entries.resize(view.entries.size());
   for (const auto& [rank, promise] : promises) {
@@ -295,14 +307,16 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
   for (const Machines& barred : covers_of(cuts, view, promises)) {
     const Worth worth = worth_without(barred, {}, promises, shape);
     if (worth.slots < shape.fewest_slots || worth <= best_worth) continue;
-    const Assignment assignment =
+    Assignment assignment =
         assign(view, promises, barred, excuse(*next, barred, promises, worth), *next);
     auto candidate = std::make_shared<View>(*next);
-    candidate->holders = place_copies(assignment.owners, assignment.spares, shape.copies);
+    auto& [owners, spares, kept_out] = assignment;
+    candidate->reliefs = relieve(owners, spares, promises);
+    auto exchanged = exchange_holders(view, candidate->reliefs, owners, spares, worth.spread);
+    candidate->holders =
+        exchanged ? std::move(*exchanged) : place_copies(owners, spares, shape.copies);
     candidate->lacks_copies = worth.spread < widest;
-    if (candidate->lacks_copies || assignment.owners.size() < shape.slots) {
-      candidate->needed = assignment.barred;
-    }
+    if (candidate->lacks_copies || owners.size() < shape.slots) candidate->needed = kept_out;
     obstacle = Ending::checkpoint_lost;
     if (!plan_transfers(*candidate, sources, promises, cuts)) continue;
     best = std::move(candidate);

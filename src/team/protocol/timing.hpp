@@ -49,6 +49,18 @@ inline constexpr Duration wait_for_copies = 1500ms;
 /// For the same reason, a process's wish for a repair stays urgent for this many views.
 inline constexpr std::uint32_t urgent_repairs = 3;
 
+/// Machines report their pace at this interval. A report, a trial or an alert counts for its life.
+inline constexpr Duration report_interval = 900ms;
+inline constexpr Duration report_life = 5s;
+/// A machine is replaced once it has lost this much more of its time than the typical one, for as
+/// long as a `lasting_fault`, while an idle one has lost less by that factor.
+inline constexpr double loss_worth_a_change = 0.25;
+inline constexpr Duration lasting_fault = 5s;
+inline constexpr double better_by_factor = 3;
+/// Each strike doubles the `lasting_fault`, the `rest` of an idle machine, and its own memory.
+inline constexpr Duration rest = 30s;
+inline constexpr Duration strike_memory = 5min;
+
 /// How many processes a leaver tells.
 inline constexpr std::size_t leavers_audience = 32;
 /// The most suspects in one promise. Those that the present view depends on come first.

@@ -14,7 +14,9 @@ SharedView View::founding(std::vector<int> machine_by_rank) {
 
 void View::derive() {
   duties.assign(entries.size(), {});
+  slots_on.assign(layout->machine_count(), 0);
   for (Slot slot = 0; slot < holders.size(); ++slot) {
+    ++slots_on[layout->machine_of(holders[slot].front())];
     duties[holders[slot].front().value].slot = slot;
     for (const Rank holder : holders[slot]) duties[holder.value].holds.push_back(slot);
   }
@@ -24,6 +26,8 @@ void View::derive() {
     if (has_member(rank)) members.push_back(rank);
     if (has_participant(rank)) participants.push_back(rank);
   }
+  has_idle_machine = std::ranges::any_of(
+      members, [this](Rank rank) { return slots_on[layout->machine_of(rank)] == 0; });
   std::map<Layout::Block, Rank> speakers;
   for (const Rank rank : participants) {
     for (int level = 1; level <= layout->top_level(); ++level) {

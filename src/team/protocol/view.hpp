@@ -85,6 +85,12 @@ struct Transfer {
   Rank to;
 };
 
+/// A process of a slow machine has given its slot to a spare.
+struct Relief {
+  Rank from;
+  Rank to;
+};
+
 /// Counts the processes that have died at work.
 struct Toll {
   std::uint32_t crashes = 0;  ///< By their own doing, such as an abort or an exit with an error.
@@ -139,6 +145,9 @@ struct View {
   bool lacks_copies = false;
   /// The members that have had too little room for their shards. They work only if they must.
   std::vector<Rank> cramped;
+  /// The spares whose machines have been slow, the slowest last. They too work only if they must.
+  std::vector<Rank> slow;
+  std::vector<Relief> reliefs;  ///< Since the view before, all of whose slots had paused for them.
   /// How many views in a row have ended with neither a fault nor a new checkpoint.
   std::uint32_t futile_views = 0;
   Deaths deaths;  ///< Since the base was saved.
@@ -148,9 +157,11 @@ struct View {
   std::shared_ptr<const Layout> layout;  ///< The same in all views, so it never travels.
 
   // `derive` computes these from the fields above.
-  std::vector<Duties> duties;      ///< By rank in the job.
-  std::vector<Rank> members;       ///< The voters, in ascending order.
-  std::vector<Rank> participants;  ///< The members that hold shards, in ascending order.
+  std::vector<Duties> duties;           ///< By rank in the job.
+  std::vector<Rank> members;            ///< The voters, in ascending order.
+  std::vector<Rank> participants;       ///< The members that hold shards, in ascending order.
+  std::vector<std::uint32_t> slots_on;  ///< By machine.
+  bool has_idle_machine = false;        ///< One that has members, and no slot.
 
   /// View 0, which every process knows from the start. Its members are the first processes of all
   /// ranks, and it has no slots. The first working view is thus chosen like any other.

@@ -6,8 +6,8 @@ namespace orrery::team::sim {
 namespace {
 
 constexpr Duration detection_spread = 1s;
-/// No fault is aimed at the last four kinds of message, from `Skipped` on, which are rare.
-constexpr std::size_t rare_kinds = 4;
+/// No fault is aimed at the last six kinds of message, from `Skipped` on, which are rare.
+constexpr std::size_t rare_kinds = 6;
 constexpr std::size_t kind_count = std::variant_size_v<decltype(Message::body)> - rare_kinds + 3;
 
 /// The three phases of a request count as kinds of their own.

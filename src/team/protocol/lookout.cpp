@@ -1,0 +1,63 @@
+#include "team/protocol/lookout.hpp"
+
+namespace orrery::team {
+
+void Lookout::reset() {
+  gathered_ = {};
+  report_at_ = environment_.now + report_interval;
+  concern_ = Concern::none;
+  wants_trial_ = false;
+  trial_ = untried;
+  judge_.reset();
+}
+
+bool Lookout::wants_pace() const {
+  return environment_.view->has_idle_machine && speaks() && environment_.now >= report_at_;
+}
+
+void Lookout::note_pace(wire::Pace pace, bool is_saving) {
+  report_at_ = environment_.now + report_interval;
+  gathered_.machines.push_back({environment_.self.rank, std::move(pace)});
+  if (duties().parent != no_rank) {
+    return environment_.send(duties().parent, std::exchange(gathered_, {}));
+  }
+  judge_.note(std::exchange(gathered_, {}));
+  const Concern found = is_saving && concern_ == Concern::change ? concern_ : judge_.review();
+  if (found != Concern::none || concern_ != Concern::none) hear(Alert{found});
+}
+
+void Lookout::ask_for_trial() {
+  wants_trial_ = environment_.view->slots_on[environment_.machine_of(environment_.self.rank)] == 0;
+}
+
+void Lookout::note_trial(wire::Share lost) {
+  if (!std::exchange(wants_trial_, false)) return;
+  trial_ = lost;
+  hear(Paces{.trials = {{environment_.self.rank, lost}}});
+}
+
+void Lookout::hear(Paces paces) {
+  if (!environment_.is_participant()) return;
+  if (!speaks()) return environment_.send(duties().parent, std::move(paces));
+  std::ranges::move(paces.machines, std::back_inserter(gathered_.machines));
+  std::ranges::move(paces.trials, std::back_inserter(gathered_.trials));
+}
+
+void Lookout::hear(Alert alert) {
+  if (!environment_.is_participant()) return;
+  concern_ = alert.concern;
+  alert_lapses_at_ = environment_.now + report_life;
+  if (concern_ != Concern::none) ask_for_trial();
+  for (const Rank child : duties().children) environment_.send(child, alert);
+}
+
+const View::Duties& Lookout::duties() const {
+  return environment_.view->duties[environment_.self.rank.value];
+}
+
+bool Lookout::speaks() const {
+  return duties().parent == no_rank ||
+         environment_.layout().distance(environment_.self.rank, duties().parent) > 1;
+}
+
+}  // namespace orrery::team
