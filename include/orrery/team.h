@@ -56,8 +56,7 @@ size_t orrery_generation_shard_count(const orrery_generation* generation);
 orrery_shard orrery_generation_shard(const orrery_generation* generation, size_t index);
 orrery_cause orrery_generation_save(orrery_generation* generation, uint64_t step, const void* state,
                                     size_t length, orrery_error* error);
-/* Sets `*wanted` to 1 or 0, if it succeeds. */
-orrery_cause orrery_generation_wants_save(orrery_generation* generation, int* wanted,
+orrery_cause orrery_generation_wants_save(orrery_generation* generation, bool* wanted,
                                           orrery_error* error);
 uint64_t orrery_generation_confirmed(const orrery_generation* generation);
 /* Replaces `*bits` with the result, if it succeeds. */

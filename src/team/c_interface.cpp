@@ -85,11 +85,11 @@ orrery_cause orrery_generation_save(orrery_generation* generation, uint64_t step
   return report(generation->generation->save(step, {state, length}), error);
 }
 
-orrery_cause orrery_generation_wants_save(orrery_generation* generation, int* wanted,
+orrery_cause orrery_generation_wants_save(orrery_generation* generation, bool* wanted,
                                           orrery_error* error) {
   if (wanted == nullptr)
     return report(Result<>(rank::error(Operation::group, Cause::bad_buffer)), error);
-  return report(generation->generation->wants_save().map([&](bool all) { *wanted = all ? 1 : 0; }),
+  return report(generation->generation->wants_save().map([&](bool all) { *wanted = all; }),
                 error);
 }
 

@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 
 # The simulation runs on the protocol as it is, and on a copy with shortcuts planted in it.
 add_library(team_simulation OBJECT sim/checker.cpp sim/faults.cpp sim/meter.cpp sim/process.cpp
-                                   sim/world.cpp sim/main.cpp)
+                                   sim/speeds.cpp sim/world.cpp sim/main.cpp)
 target_include_directories(team_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(team_simulation PRIVATE orrery_team_protocol CLI11::CLI11)
 include(sim/Shortcuts.cmake)
@@ -22,6 +22,9 @@ add_test(NAME TeamSimulation.Kills COMMAND simulate_team --kills --seeds 200 --m
 add_test(NAME TeamSimulation.Speakers COMMAND simulate_team --speakers --seeds 500 --most-machines 20)
 add_test(NAME TeamSimulation.Costs COMMAND simulate_team --costs --machines 70 --ranks 32)
 add_test(NAME TeamSimulation.Duels COMMAND simulate_team --duels --seeds 2000 --most-machines 8)
+add_test(NAME TeamSimulation.Slow COMMAND simulate_team --slow --seeds 300 --most-machines 20)
+add_test(NAME TeamSimulation.CostsOfAChange COMMAND simulate_team --slow --costs --machines 70 --ranks 4)
+set_tests_properties(TeamSimulation.Slow TeamSimulation.CostsOfAChange PROPERTIES LABELS sim)
 set_tests_properties(TeamSimulation.Speakers TeamSimulation.Costs TeamSimulation.Duels
                      TeamSimulation.StaleSuspicion PROPERTIES LABELS sim)
 set_tests_properties(TeamSimulation.Seeds TeamSimulation.ThreeLevels TeamSimulation.Recurring

@@ -57,6 +57,14 @@ plant(NewcomerAccepts "has two successors" member.cpp "if (environment_.is_membe
       "if (environment_.is_member() || TAKEN) reply.acks")
 plant(DeadSpeakerSilencesItsMachine "for a speaker's fault" proposer.cpp "insert(promise.silent)"
       "insert(TAKEN ? promise.suspects : promise.silent)")
+plant(ChangeWithoutAPause "repeats a step" checkpoints.cpp "pause_of_subtree() == Pause::kept"
+      "(pause_of_subtree() == Pause::kept || TAKEN)")
+plant(ChangeWithoutStrikes "the team flaps" judge.cpp "strike(from, to);" "if (!TAKEN) strike(from, to);")
+plant(MoreWorkIsAFault "a sound machine is replaced" judge.cpp "if (laggard.is_fault_of_machine())"
+      "if (laggard.is_fault_of_machine() || TAKEN)")
+foreach(shortcut ChangeWithoutAPause ChangeWithoutStrikes MoreWorkIsAFault)
+  set(options_of_${shortcut} --slow --most-violations 2)
+endforeach()
 set(options_of_DecideAdoptsAnyProposal --duels --most-violations 2)
 set(options_of_SpeakerAcceptsForAll --duels --machines 3 --ranks 3 --most-violations 1)
 set(options_of_NewcomerAccepts --duels --most-violations 1)

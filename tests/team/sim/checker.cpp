@@ -21,6 +21,7 @@ void Checker::entered(const Process& process, const SharedView& view) {
     return world_.timeline.require(known->second == view || *pack(*view) == *pack(*known->second),
                                    "view {} has two successors", view->number - 1);
   }
+  if (world_.speeds) world_.speeds->entered(view);
   entry_times_.push_back(world_.timeline.now());
   const std::size_t most = most_views_in_a_second + world_.size();
   world_.timeline.require(

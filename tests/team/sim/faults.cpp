@@ -115,6 +115,12 @@ void Faults::plan_duels(Duration length) {
   }
 }
 
+void Faults::strike_amid_change(Rank victim) {
+  const Duration delay = world_.random.up_to(world_.random.one_of<Duration>({1ms, 200ms}));
+  if (world_.timeline.now() + delay >= last_strike_by_ || world_.random.one_in(4)) return;
+  world_.timeline.after(delay, [this, victim] { strike(victim); });
+}
+
 bool Faults::spares(Rank rank) const {
   if (!speakers_trigger_ || rank == struck_speaker_) return false;
   return cuts_.empty();
@@ -200,6 +206,11 @@ void Faults::observe(const Process& sender, Rank to, const Message& message) {
   if (request != nullptr && request->phase != Phase::prepare &&
       world_.random.percent(kills_in_agreement_percent_)) {
     kill({sender.rank()}, true);
+  }
+  const auto* ready = std::get_if<Ready>(&message.body);
+  if (ready != nullptr && ready->pause == Pause::kept && sender.member().wants_pause() &&
+      world_.random.one_in(2 * world_.size())) {
+    strike_amid_change({static_cast<int>(world_.random.below(world_.size()))});
   }
   if (speakers_trigger_) observe_speakers(sender.rank(), to, message);
   for (Trigger& trigger : triggers_) {

@@ -35,6 +35,8 @@ class Faults {
   /// For that long, processes wrongly suspect all before them, and so stand for leader. Messages
   /// are lost and late, and ranks are killed and restarted in the midst of an accept or a decide.
   void plan_duels(Duration length);
+  /// Any fault, at once or soon, at a process that gives or takes a slot.
+  void strike_amid_change(Rank victim);
   /// Kills its ranks for good, which everybody knows at once.
   void lose_machine(int machine);
   [[nodiscard]] bool are_over() const;

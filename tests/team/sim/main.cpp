@@ -25,6 +25,8 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--duels", options.duels,
                "Have leaders compete all the time, and judge only safety");
   app.add_flag("--costs", options.costs, "Count the messages of a start and of one recovery");
+  app.add_flag("--slow", options.slow,
+               "Have slow machines and idle ones. With --costs, count a change");
   app.add_flag("--verbose", options.verbose, "Print the faults and views");
   CLI11_PARSE(app, argument_count, arguments);
 

@@ -23,11 +23,51 @@ void Meter::run() {
   run_until([](const Member& member) {
     return !member.has_slot() || member.checkpoints().confirmed_sequence() > 1;
   });
+  if (world_.speeds) return replace_slow_machines();
   world_.faults.lose_machine(1);
   measure("recovery", 2);
   world_.timeline.require(
       between_machines_.messages <= most_messages_per_machine * world_.machine_count,
       "a recovery takes too many messages");
+}
+
+void Meter::replace_slow_machines() {
+  auto& timeline = world_.timeline;
+  const Instant slow_from = timeline.now() + 10s;
+  const int slow = (world_.machine_count + 9) / 10;
+  for (int index = 0; index < slow; ++index) world_.speeds->slow_down(8 * index + 1, slow_from);
+  const double calm = measure_rate("calm", [&] { return timeline.now() >= slow_from; });
+  const double alert = measure_rate("until all have paused", [&] {
+    return std::ranges::all_of(world_.processes, [](const Process& process) {
+      return !process.member().has_slot() || process.member().checkpoints().is_paused();
+    });
+  });
+  timeline.require(alert <= calm + 1.2, "an alert takes too many messages");
+  const Instant paused_at = timeline.now();
+  measure("change", 2);
+  const View& view = *world_.process({0}).member().view();
+  fmt::print("{} slots have moved, with {} copies of shards\n", view.reliefs.size(),
+             view.transfers.size());
+  timeline.require(std::ssize(view.reliefs) == slow * world_.size() / world_.machine_count,
+                   "not all slow machines change at once");
+  timeline.require(timeline.now() < paused_at + 1s, "a change takes too long");
+  timeline.require(between_machines_.messages <= most_messages_per_machine * world_.machine_count,
+                   "a change takes too many messages");
+}
+
+double Meter::measure_rate(std::string_view name, const std::function<bool()>& is_over) {
+  between_machines_ = {};
+  const Instant start = world_.timeline.now();
+  while (!is_over() && world_.timeline.violation().empty()) {
+    world_.timeline.run_for(1ms);
+    world_.timeline.require(world_.timeline.now() < start + 30s, "the team stalls");
+  }
+  const double seconds = std::chrono::duration<double>(world_.timeline.now() - start).count();
+  const double scale = 1 / seconds / world_.machine_count;
+  const double messages = scale * static_cast<double>(between_machines_.messages);
+  fmt::print("{}: {:.1f} s; between machines {:.2f} messages and {:.0f} B a machine and second\n",
+             name, seconds, messages, scale * static_cast<double>(between_machines_.bytes));
+  return messages;
 }
 
 Duration Meter::carry(Rank from, Rank to, std::size_t bytes) {

@@ -1,6 +1,7 @@
 // Counts what a generation costs a team that has no other fault, on a model of real machines.
 //
 // The team forms, confirms a checkpoint, and loses one machine, whose work a spare machine takes.
+// Or a tenth of its machines are idle, and as many become slow.
 // Each machine has one link and one agent, at which its messages queue. Computing takes no time.
 #pragma once
 
@@ -25,6 +26,9 @@ class Meter {
     std::size_t bytes = 0;
   };
 
+  void replace_slow_machines();
+  /// Returns the messages between machines that a second of that costs each machine.
+  double measure_rate(std::string_view name, const std::function<bool()>& is_over);
   /// Runs until all the participants of that view know its base to be in place.
   void measure(std::string_view name, std::uint32_t view);
   void run_until(const std::function<bool(const Member&)>& holds);

@@ -94,6 +94,7 @@ bool Process::enter_view(const SharedView& view, bool as_member) {
   const auto address = std::exchange(next_address_, {});
   step_.reset();
   step_ends_ = never;
+  is_paused_ = false;
   in_view_ = !as_member || address == view->entries[rank().value].address;
   return in_view_;
 }
@@ -119,6 +120,7 @@ void Process::handle(std::function<void()> event) {
   }
   member_.set_time(world_.timeline.now());
   event();
+  if (world_.speeds) measure();
   member_.tick();
   run_program();
   world_.checker.inspect(*this, shards_);
@@ -130,11 +132,24 @@ void Process::handle(std::function<void()> event) {
   if (step_ends_ > world_.timeline.now()) wake_at(step_ends_);
 }
 
+void Process::measure() {
+  const int machine = world_.places[rank().value].machine;
+  if (member_.wants_pace()) member_.note_pace(world_.speeds->pace_of(machine, *member_.view()));
+  if (member_.wants_trial()) member_.note_trial(world_.speeds->trial_on(machine));
+  wake_at(world_.timeline.now() + Speeds::poll_interval);
+}
+
+void Process::begin_step() {
+  step_ends_ = world_.timeline.now() + world_.step_time + world_.random.up_to(world_.step_time / 8);
+  if (world_.speeds) world_.speeds->began_step(*this, *step_ + 1);
+}
+
 void Process::run_program() {
-  const auto begin_step = [&] {
-    step_ends_ =
-        world_.timeline.now() + world_.step_time + world_.random.up_to(world_.step_time / 8);
-  };
+  if (is_paused_) {
+    if (member_.revoked() || member_.checkpoints().is_paused()) return;
+    is_paused_ = false;
+    begin_step();
+  }
   if (!step_ && member_.checkpoints().restored()) {
     world_.checker.restored(*this);
     step_ = member_.view()->base.label.step;
@@ -142,16 +157,18 @@ void Process::run_program() {
   }
   if (world_.timeline.now() < step_ends_ || !member_.checkpoints().can_save()) return;
   const Label label{*step_ + 1, *step_ + 1 == world_.last_step};
+  if (world_.speeds && world_.speeds->holds_back(*this, label.step)) return;
   step_ = label.step;
   shards_[member_.checkpoints().next_shard()] = label;
   world_.checker.saved(*this, label);
-  member_.save(label);
+  is_paused_ = member_.wants_pause() && !label.last;
+  member_.save(label, is_paused_);
   // A slot can save only after all have saved before, just as with the results of `agree`.
   const Agreement agreement{member_.view()->number, label.step};
   world_.checker.recorded(*this, agreement);
   member_.record(agreement);
   member_.tick();
-  begin_step();
+  if (!is_paused_) begin_step();
 }
 
 void Process::wake_at(Instant when) {

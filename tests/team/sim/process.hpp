@@ -43,6 +43,8 @@ class Process final : Host {
 
   /// Gives the member an event once this process runs, and lets the program act on the result.
   void handle(std::function<void()> event);
+  void measure();
+  void begin_step();
   void run_program();
   void wake_at(Instant when);
 
@@ -62,6 +64,7 @@ class Process final : Host {
   // The program.
   std::optional<std::uint64_t> step_;  ///< Set once it has been restored in this view.
   Instant step_ends_ = never;
+  bool is_paused_ = false;
 };
 
 }  // namespace orrery::team::sim

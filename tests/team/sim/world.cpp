@@ -17,9 +17,11 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
   if (options.machines > 0) machine_count = options.machines;
   const int most_ranks = machine_count > 40 ? 1 : random.one_of({1, 1, 2, 3});
   const int racks = random.one_in(3) ? random.between(1, machine_count) : 0;
+  has_a_rack_for_each_machine = racks == 0 || options.costs;
   for (int machine = 0; machine < machine_count; ++machine) {
     const int rack = racks > 0 ? random.below(racks) : machine;
     const int ranks = options.ranks > 0  ? options.ranks
+                      : options.slow ? most_ranks
                       : options.speakers ? random.between(2, 5)
                                          : random.between(1, most_ranks);
     places.insert(places.end(), ranks, {machine, options.costs ? machine : rack});
@@ -41,6 +43,7 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
     step_time = 2s;
     transfer_time_ = 1ms;
   }
+  if (options.slow) plan_slow_machines(options.costs);
   timeline.trace("{} ranks on {} machines, {} to {} slots, {} copies", size(), machine_count,
                  shape.fewest_slots, shape.slots, shape.copies);
 
@@ -49,7 +52,7 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
   founding = View::founding(std::move(machines));
   current_.resize(size());
   for (Rank rank; rank.value < size(); ++rank.value) start_process(rank);
-  if (options.costs) return;
+  if (options.costs || options.slow) return;
   if (options.duels) {
     duels_ = true;
     last_step = 1000;
@@ -77,6 +80,21 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
   if (seed % 4 == 0 && step_time >= 2s) last_step += 70s / step_time;
 }
 
+void World::plan_slow_machines(bool is_metered) {
+  const int idle = is_metered ? (machine_count + 9) / 10 : random.between(1, machine_count / 2);
+  shape.slots = size() / machine_count * (machine_count - idle);
+  shape.fewest_slots = std::min(shape.fewest_slots, shape.slots);
+  step_time = is_metered ? 2s : random.one_of<Duration>({200ms, 500ms, 2s});
+  last_step = 60s / step_time;
+  transfer_time_ = std::min<Duration>(transfer_time_, 100ms);
+  latency_ = std::min<Duration>(latency_, 20ms);
+  speeds.emplace(*this);
+  if (is_metered) return;
+  const bool has_other_faults = random.one_in(2);
+  speeds->plan(has_other_faults);
+  if (has_other_faults) faults.plan();
+}
+
 void World::run() {
   if (meter_) return meter_->run();
   if (duels_) return timeline.run_for(length_of_duels);
@@ -98,8 +116,9 @@ void World::run() {
 
 void World::start_process(Rank rank) {
   const Token token = current_[rank.value] == nullptr ? first_start : Token{random.next() | 2};
-  current_[rank.value] =
-      &processes.emplace_back(*this, Identity{rank, token, places[rank.value].rack}, founding);
+  Identity identity{rank, token, places[rank.value].rack};
+  if (speeds) identity.lost_at_start = speeds->trial_on(places[rank.value].machine);
+  current_[rank.value] = &processes.emplace_back(*this, identity, founding);
 }
 
 Address World::open_endpoint(Rank rank) {

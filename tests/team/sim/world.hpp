@@ -8,6 +8,7 @@
 #include "team/sim/faults.hpp"
 #include "team/sim/meter.hpp"
 #include "team/sim/process.hpp"
+#include "team/sim/speeds.hpp"
 
 namespace orrery::team::sim {
 
@@ -21,6 +22,7 @@ struct Options {
   bool speakers = false;   ///< Whether the one fault is aimed at a speaker.
   bool duels = false;      ///< Whether leaders compete for a while, with only safety judged.
   bool costs = false;      ///< Whether to run the `Meter` in place of any faults.
+  bool slow = false;  ///< Whether machines are slow, beside others that are idle.
 };
 
 struct Place {
@@ -52,6 +54,7 @@ class World {
   orrery::sim::Random& random = timeline.random;
   int machine_count = 0;
   std::vector<Place> places;  ///< By rank.
+  bool has_a_rack_for_each_machine = false;
   SharedView founding;
   Shape shape;
   std::uint64_t last_step = 0;
@@ -61,8 +64,10 @@ class World {
   std::map<std::pair<PackedView, SharedView>, SharedView> unpacked;
   Checker checker{*this};
   Faults faults{*this};
+  std::optional<Speeds> speeds;
 
  private:
+  void plan_slow_machines(bool is_metered);
   void finish_transfer(Process& from, Process& to, ShardId shard, std::uint32_t view);
 
   std::vector<Process*> current_;
