@@ -10,8 +10,11 @@ namespace orrery::team {
 
 void Judge::reset() {
   const std::vector<Relief>& reliefs = environment_.view->reliefs;
-  if (std::exchange(has_asked_, false) && reliefs.empty()) back_off();
   std::map<int, int> changes;
+  // A change that the leader could not make has cost a pause too.
+  if (std::exchange(has_asked_, false)) {
+    for (const int machine : slow_) changes[machine] = machine;
+  }
   for (const auto& [from, to] : reliefs) {
     changes[environment_.machine_of(from)] = environment_.machine_of(to);
   }
@@ -64,11 +67,6 @@ void Judge::describe(Promise& promise) {
   has_asked_ = true;
   promise.slow = slow_;
   promise.sound = sound_;
-}
-
-void Judge::back_off() {
-  for (const int machine : std::exchange(slow_, {})) strike(machine, machine);
-  evidence_.clear();
 }
 
 std::map<int, double> Judge::find_losses() const {

@@ -25,8 +25,6 @@ class Judge {
   Concern review();
   /// Asks the leader for the change that the last review has found.
   void describe(Promise& promise);
-  /// That change has cost a pause, and come to nothing.
-  void back_off();
 
  private:
   template <typename Value>

@@ -22,6 +22,10 @@ void Lookout::note_pace(wire::Pace pace, bool is_saving) {
     return environment_.send(duties().parent, std::exchange(gathered_, {}));
   }
   judge_.note(std::exchange(gathered_, {}));
+  if (pause_failed_at_ != never &&
+      (environment_.now - pause_failed_at_) / waits_after_failed_pause < environment_.patience) {
+    return;
+  }
   const Concern found = is_saving && concern_ == Concern::change ? concern_ : judge_.review();
   if (found != Concern::none || concern_ != Concern::none) hear(Alert{found});
 }
@@ -34,6 +38,11 @@ void Lookout::note_trial(wire::Share lost) {
   if (!std::exchange(wants_trial_, false)) return;
   trial_ = lost;
   hear(Paces{.trials = {{environment_.self.rank, lost}}});
+}
+
+void Lookout::note_failed_pause() {
+  pause_failed_at_ = environment_.now;
+  hear(Alert{Concern::none});
 }
 
 void Lookout::hear(Paces paces) {

@@ -35,12 +35,9 @@ class Lookout {
   void hear(Paces paces);
   void hear(Alert alert);
 
-  /// These two are for the root, as in `Judge`.
+  /// These two are for the root. A pause that has failed is likely to fail again.
   void describe(Promise& promise) { judge_.describe(promise); }
-  void back_off() {
-    judge_.back_off();
-    hear(Alert{Concern::none});
-  }
+  void note_failed_pause();
 
  private:
   [[nodiscard]] const View::Duties& duties() const;
@@ -50,6 +47,7 @@ class Lookout {
   Judge judge_{environment_};
   Paces gathered_;  ///< Since this speaker's last report.
   Instant report_at_;
+  Instant pause_failed_at_ = never;
   Concern concern_{};
   Instant alert_lapses_at_;
   bool wants_trial_ = false;

@@ -219,7 +219,7 @@ void Member::tick() {
     if (checkpoints_.confirmed_sequence() > 1) flaps_.note_progress();
     ask_for_repairs();
     release_leavers();
-    if (checkpoints_.take_failed_pause()) lookout_.back_off();
+    if (checkpoints_.take_failed_pause()) lookout_.note_failed_pause();
     checkpoints_.allow_change(wants_pause());
     if (checkpoints_.mislabelled() || checkpoints_.incomplete() || checkpoints_.repair_is_due() ||
         checkpoints_.change_is_due()) {
