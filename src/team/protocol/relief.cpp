@@ -16,6 +16,7 @@ bool has_room_of(const Promise& spare, const Promise& owner) {
 std::map<int, double> much_above_typical(std::map<int, double> losses) {
   if (losses.empty()) return {};
   std::vector<double> sorted;
+  sorted.reserve(losses.size());
   for (const auto& [machine, loss] : losses) sorted.push_back(loss);
   std::ranges::sort(sorted);
   const double least = sorted[(sorted.size() - 1) / 2] + loss_worth_a_change;
