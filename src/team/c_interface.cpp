@@ -89,8 +89,7 @@ orrery_cause orrery_generation_wants_save(orrery_generation* generation, bool* w
                                           orrery_error* error) {
   if (wanted == nullptr)
     return report(Result<>(rank::error(Operation::group, Cause::bad_buffer)), error);
-  return report(generation->generation->wants_save().map([&](bool all) { *wanted = all; }),
-                error);
+  return report(generation->generation->wants_save().map([&](bool all) { *wanted = all; }), error);
 }
 
 uint64_t orrery_generation_confirmed(const orrery_generation* generation) {

@@ -60,7 +60,8 @@ inline constexpr double better_by_factor = 3;
 /// Each strike doubles the `lasting_fault`, the `rest` of an idle machine, and its own memory.
 inline constexpr Duration rest = 30s;
 inline constexpr Duration strike_memory = 5min;
-/// A pause fails after half of the user's patience. No other is tried for this many times that patience.
+/// A pause fails after half of the user's patience. No other is tried for this many times that
+/// patience.
 inline constexpr int waits_after_failed_pause = 10;
 
 /// How many processes a leaver tells.

@@ -32,8 +32,9 @@ void Speeds::plan(bool has_other_faults) {
   saves_in_turn_ = !has_other_faults && random.one_in(10);
   const Instant together = Instant{} + random.one_of<Duration>({0s, 3s, 8s});
   for (int left = random.between(0, 3); left > 0; --left) {
-    slow_down(static_cast<int>(random.below(world_.machine_count)),
-              random.one_in(4) ? Instant{} + random.between(Duration{1s}, Duration{20s}) : together);
+    slow_down(
+        static_cast<int>(random.below(world_.machine_count)),
+        random.one_in(4) ? Instant{} + random.between(Duration{1s}, Duration{20s}) : together);
   }
 }
 

@@ -21,7 +21,7 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
   for (int machine = 0; machine < machine_count; ++machine) {
     const int rack = racks > 0 ? random.below(racks) : machine;
     const int ranks = options.ranks > 0  ? options.ranks
-                      : options.slow ? most_ranks
+                      : options.slow     ? most_ranks
                       : options.speakers ? random.between(2, 5)
                                          : random.between(1, most_ranks);
     places.insert(places.end(), ranks, {machine, options.costs ? machine : rack});

@@ -22,7 +22,7 @@ struct Options {
   bool speakers = false;   ///< Whether the one fault is aimed at a speaker.
   bool duels = false;      ///< Whether leaders compete for a while, with only safety judged.
   bool costs = false;      ///< Whether to run the `Meter` in place of any faults.
-  bool slow = false;  ///< Whether machines are slow, beside others that are idle.
+  bool slow = false;       ///< Whether machines are slow, beside others that are idle.
 };
 
 struct Place {
