@@ -59,6 +59,7 @@ orrery_cause orrery_generation_save(orrery_generation* generation, uint64_t step
 orrery_cause orrery_generation_wants_save(orrery_generation* generation, bool* wanted,
                                           orrery_error* error);
 uint64_t orrery_generation_confirmed(const orrery_generation* generation);
+uint64_t orrery_generation_on_disk(const orrery_generation* generation);
 /* Replaces `*bits` with the result, if it succeeds. */
 orrery_cause orrery_generation_agree(orrery_generation* generation, uint64_t* bits,
                                      orrery_error* error);

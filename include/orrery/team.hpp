@@ -6,9 +6,10 @@
 //
 // A team works in generations. Each has a group of its own, and starts from the last checkpoint.
 // When a member is lost, the generation is revoked: its operations fail everywhere, and the
-// survivors agree on the next. Checkpoints are kept in the members' memory, so they don't replace
-// checkpoints on disk. A team and its generations are used by one thread at a time, except that
-// any thread may call `revoke`, and use the group and the endpoint.
+// survivors agree on the next. Checkpoints are kept in the members' memory. With `orrery run
+// --checkpoint-folder` they also go to disk, and a later job resumes from there. A team and its
+// generations are used by one thread at a time, except that any thread may call `revoke`, and use
+// the group and the endpoint.
 #pragma once
 
 #include "orrery/orrery.hpp"
@@ -31,6 +32,7 @@ struct TeamPlan {
   int fewest_slots = 0;
   /// How many machines keep each rank's checkpoint, its own included. They are in as many racks as
   /// can be. Where the machines are too few, further processes on them keep the other copies.
+  /// 0 asks for the checkpoint folder in their place: a step is confirmed once it is on disk.
   int copies = 3;
   /// The rack of this process's machine, from 0. By default each machine is a rack of its own.
   int rack = -1;
@@ -46,7 +48,7 @@ enum class TeamOutcome : std::uint8_t {
   finished,         ///< Every rank of one generation has called `finish`.
   no_progress,      ///< The program keeps failing or crashing, with no new checkpoint.
   no_quorum,        ///< This process can't reach a majority. The others may be carrying on.
-  checkpoint_lost,  ///< All copies of a part of the last checkpoint are out of reach.
+  checkpoint_lost,  ///< A part of the last checkpoint is out of reach, or the folder is unusable.
   too_few_members,  ///< Fewer than `fewest_slots` processes can reach each other.
 };
 
@@ -82,7 +84,8 @@ class Generation {
   /// returns. The copies for other machines are made in the background. Fails with `group_broken`
   /// once the generation is revoked, and with `try_again` if `checkpoint_bytes` is too small.
   /// A rank may then try that step again. If it goes on to a later one, and another rank has saved
-  /// that step, the generation is revoked.
+  /// that step, the generation is revoked. With no `copies`, it fails at every rank with `system`
+  /// if the checkpoint before could not be written.
   ///
   /// When a slow machine is to be replaced, it waits until all ranks have saved, and then fails
   /// with `group_broken`. The next generation starts from this very step.
@@ -94,6 +97,9 @@ class Generation {
   /// A step before which no later generation starts. It is `step()`, or one that this generation
   /// has saved, however far the team has come without it.
   [[nodiscard]] std::uint64_t confirmed() const;
+  /// The latest step that this rank knows to be whole and synced in the checkpoint folder, or 0.
+  /// It outlasts the job and a power cut.
+  [[nodiscard]] std::uint64_t on_disk() const;
 
   /// Every rank calls it, and gets the AND of all their `bits`. Unlike a collective, it ends alike
   /// everywhere: the ranks that go on to the next generation all get that, or all get
@@ -104,7 +110,8 @@ class Generation {
   /// Ends the generation at every rank. Losing one of its members does the same.
   void revoke();
   /// Waits until every rank has called it, which ends the team. It succeeds in that one generation
-  /// only. If it fails, call `Team::next`.
+  /// only. If it fails, call `Team::next`. It first gives the last checkpoint up to `patience` to
+  /// reach the folder, if there is one.
   Result<> finish();
 
  private:

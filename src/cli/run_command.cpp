@@ -46,6 +46,16 @@ void add_failure_options(CLI::App& parser, launch::Options& options) {
              "For each rank and agent; one more failure stops the job");
   add_amount(parser, "--grace", options.grace_seconds, seconds_limit,
              "Seconds from asking ranks to end until killing them");
+  parser
+      .add_option("--checkpoint-folder", options.checkpoint_folder,
+                  "Where a Team keeps checkpoints for a later job; all machines must share it")
+      ->type_name("DIR")
+      ->transform([](const std::string& path) {
+        std::error_code error;
+        const auto absolute = std::filesystem::absolute(path, error);
+        if (error) throw CLI::ValidationError(fmt::format("'{}' is no path", path));
+        return absolute.string();
+      });
 }
 
 void add_core_options(CLI::App& parser, launch::Options& options) {

@@ -27,6 +27,8 @@ void Machine::introduce_team(const RankProcess& rank, bootstrap::Environment& en
   environment.set(wire::team_run_variable, std::to_string(rank.run));
   environment.set(wire::spare_machines_variable, std::to_string(plan_.options.spare_machines));
   environment.set(wire::abort_notes_variable, team_notes_.name());
+  environment.set(wire::team_folder_variable, plan_.options.checkpoint_folder);
+  environment.set(wire::team_grace_variable, std::to_string(plan_.grace() / 1ms));
   if (recovers()) environment.set(wire::team_notes_variable, team_notes_.name());
 }
 

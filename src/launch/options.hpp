@@ -40,8 +40,9 @@ struct Options {
   /// one if the program handles its peers' errors. See journal/the-ledger.md for their cost.
   FailurePolicy on_failure = FailurePolicy::stop;
   int spare_machines = 0;  ///< How many of the machines, from the last, a team holds in reserve.
-  int restarts_per_minute = 20;  ///< For each rank and agent. One more failure stops the job.
-  double grace_seconds = 3;      ///< From asking ranks to end until killing them.
+  int restarts_per_minute = 20;   ///< For each rank and agent. One more failure stops the job.
+  double grace_seconds = 3;       ///< From asking ranks to end until killing them.
+  std::string checkpoint_folder;  ///< An absolute path, or empty if checkpoints end with the job.
 
   Binding binding = Binding::core;
   int cores_per_machine = 0;  ///< 0 gives each machine an equal share.

@@ -96,6 +96,10 @@ uint64_t orrery_generation_confirmed(const orrery_generation* generation) {
   return generation->generation->confirmed();
 }
 
+uint64_t orrery_generation_on_disk(const orrery_generation* generation) {
+  return generation->generation->on_disk();
+}
+
 orrery_cause orrery_generation_agree(orrery_generation* generation, uint64_t* bits,
                                      orrery_error* error) {
   if (bits == nullptr)

@@ -29,6 +29,11 @@ bool heap_has_room() {
   return is_there;
 }
 
+Storage storage_for(const TeamPlan& plan) {
+  if (checkpoint_folder().empty()) return Storage::memory;
+  return plan.copies > 0 ? Storage::memory_and_disk : Storage::disk;
+}
+
 Environment environment_for(JobHost& host, const TeamPlan& plan) {
   const Group world = host.job().world();
   const Token token =
@@ -45,7 +50,9 @@ Environment environment_for(JobHost& host, const TeamPlan& plan) {
                    may_choose ? rank::try_core_at_start() : wire::Share{0}},
           .shape = {static_cast<std::uint32_t>(plan.slots),
                     static_cast<std::uint32_t>(plan.fewest_slots),
-                    static_cast<std::uint32_t>(plan.copies)},
+                    // Even with no bytes to keep, some must outlive a loss and know the step.
+                    static_cast<std::uint32_t>(plan.copies > 0 ? plan.copies : TeamPlan().copies),
+                    storage_for(plan)},
           .patience = std::min<Duration>(plan.patience, Duration::max() / 2),
           .view = View::founding(std::move(machines))};
 }
@@ -56,7 +63,9 @@ Driver::Driver(Job job, Group all_ranks, const TeamPlan& plan, Descriptor launch
     : self_(all_ranks.rank()),
       host_(std::move(job), std::move(all_ranks), plan.checkpoint_bytes),
       member_(environment_for(host_, plan)),
-      reporter_(host_.job(), std::move(launcher)) {}
+      reporter_(host_.job(), std::move(launcher)),
+      storage_(storage_for(plan)),
+      patience_(std::min<Duration>(plan.patience, Duration::max() / 4)) {}
 
 template <typename Step>
 bool Driver::survives(Step step) {
@@ -70,7 +79,8 @@ Result<> Driver::start() {
   const auto started = thread_.start(
       "orrery-team", [this] { run(); }, thread_stack_bytes);
   if (!started) return error(Operation::join, Cause::system, started.error());
-  return {};
+  if (storage_ == Storage::memory) return {};
+  return rank::within_memory(Operation::join, [&] { return start_keeper(); });
 }
 
 void Driver::stop() {
@@ -80,13 +90,34 @@ void Driver::stop() {
     survives([&] { member_.leave(); });
     doze_.rouse();
   }
+  progress_.notify_all();
+  reprieve_.stop();
   thread_.join();
   const Lock lock(mutex_);
   host_.leave();
+  dismiss_crew();
+  if (keeper_) keeper_->stop();
 }
 
 Result<std::unique_ptr<Attempt>> Driver::next() {
+  if (keeper_) reprieve_.take_signal();
   Lock lock(mutex_);
+  while (true) {
+    auto attempt = enter(lock);
+    if (!attempt) return attempt;
+    const View& view = *(*attempt)->view;
+    if (view.shape.storage == Storage::memory && storage_ == Storage::memory) return attempt;
+    const auto joined =
+        rank::within_memory(Operation::join, [&] { return join_crew(**attempt, lock); });
+    if (joined) return attempt;
+    if (!lock) lock.lock();
+    if (is_current(view)) member_.revoke();
+    doze_.rouse();
+    if (joined.error().cause != Cause::group_broken) return tl::unexpected(joined.error());
+  }
+}
+
+Result<std::unique_ptr<Attempt>> Driver::enter(Lock& lock) {
   if (last_given_ > 0 && member_.view()->number == last_given_) member_.revoke();
   doze_.rouse();
   await_slot(lock);
@@ -97,7 +128,7 @@ Result<std::unique_ptr<Attempt>> Driver::next() {
   last_given_ = view->number;
   auto attempt = std::make_unique<Attempt>(
       Attempt{shared_from_this(), view, host_.view_endpoint(), confirmed_step_});
-  attempt->last_step = view->base.label.step;
+  attempt->first_step = attempt->last_step = view->base.label.step;
   for (const ShardId id : view->inherited_by(view->duties[self_.value].slot)) {
     const SharedShard& shard = attempt->restored.emplace_back(host_.store().find(id));
     attempt->shards.push_back({Rank{static_cast<std::int32_t>(id.slot)}, shard->bytes()});
@@ -124,12 +155,17 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   const bool is_readable = rank::is_usable(state, rank::Use::read);
   Lock lock(mutex_);
   const Duration spread = attempt.cadence.spread_for_save_at(Clock::now());
-  while (is_current(view) && !member_.checkpoints().can_save()) {
+  for (watch_disk(lock); is_current(view); watch_disk(lock)) {
+    if (member_.checkpoints().can_save() && !is_writing()) break;
     attempt.endpoint->spread_saves_over({});
     doze_.rouse();
-    progress_.wait(lock);
+    progress_.wait_for(lock, 1s);
   }
   if (!is_current(view)) return revoked(view);
+  if (std::exchange(unwritten_step_, 0) != 0 && !label.last) {
+    host_.trouble = crew_->failure;
+    return error(Operation::group, Cause::system, crew_->failure);
+  }
   // A save that has failed may be tried again, so the others are told only once it won't be.
   if (attempt.last_tried_step > attempt.last_step && label.step > attempt.last_tried_step) {
     member_.skip(attempt.last_tried_step);
@@ -140,6 +176,11 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   if (auto fits = check_budget(view, state.size()); !fits) {
     host_.trouble = fits.error().detail;
     return fits;
+  }
+  if (storage_ == Storage::disk) {
+    if (!label.last) return save_to_disk(attempt, label, state, lock);
+    // This fails the write of any slot that has saved where this one finishes.
+    keeper_->offer({crew_});
   }
   auto shard = host_.store().make({label.step, label.last, state.size()});
   if (!shard) {
@@ -158,14 +199,19 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   if (!is_current(view)) return revoked(view);
   host_.store().put(member_.checkpoints().next_shard(), std::move(*shard));
   const bool pauses = member_.wants_pause() && !label.last;
-  attempt.endpoint->spread_saves_over(pauses ? Duration() : spread);
+  attempt.endpoint->spread_saves_over(pauses || grace_ends_at_ ? Duration() : spread);
   if (!survives([&] { member_.save(label, pauses); }))
     return error(Operation::group, rank::out_of_memory);
   publish_confirmed_step();
-  attempt.last_step = label.step;
+  attempt.last_step = saved_step_ = label.step;
   doze_.rouse();
-  if (!pauses) return {};
-  progress_.wait(lock, [&] { return !is_current(view) || !member_.checkpoints().is_paused(); });
+  return pauses ? pause(view, lock) : Result<>();
+}
+
+Result<> Driver::pause(const View& view, Lock& lock) {
+  progress_.wait(lock, [&] {
+    return !is_current(view) || !(member_.checkpoints().is_paused() || is_writing());
+  });
   return is_current(view) ? Result<>() : revoked(view);
 }
 
@@ -215,6 +261,9 @@ Result<> Driver::reach(Attempt& attempt, Agreement& agreement) {
 }
 
 Result<> Driver::finish(Attempt& attempt) {
+  if (Lock lock(mutex_); storage_ == Storage::memory_and_disk) {
+    await_disk(*attempt.view, Clock::now() + patience_, lock);
+  }
   const Result<> saved = save(attempt, {attempt.last_step, true}, {});
   Lock lock(mutex_);
   // After a revocation, the next view tells whether all had finished before it.
@@ -225,7 +274,9 @@ Result<> Driver::finish(Attempt& attempt) {
 }
 
 void Driver::revoke(const View& view) {
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
+  // The program may be on its way out for a signal that it has handled.
+  if (grace_ends_at_) await_disk(view, *grace_ends_at_, lock);
   if (!is_current(view)) return;
   member_.revoke();
   doze_.rouse();
@@ -240,7 +291,9 @@ auto Driver::standing() const {
   const Checkpoints& checkpoints = member_.checkpoints();
   return std::tuple(member_.view()->number, member_.revoked(), has_ended(),
                     checkpoints.confirmed_sequence(), checkpoints.held_count(),
-                    checkpoints.is_paused(), member_.wants_trial());
+                    checkpoints.is_paused(), member_.wants_trial(),
+                    host_.lost_participants, unwritten_step_, crew_ ? crew_->safe_step.load() : 0,
+                    crew_ ? crew_->failures.load() : 0);
 }
 
 void Driver::run() {
@@ -282,15 +335,16 @@ Duration Driver::poll() {
   member_.set_time(now_);
   const bool has_polled = survives([&] { host_.poll(member_); });
   survives([&] { member_.tick(); });
+  if (crew_) survives([&] { tend_disk(); });
   publish_confirmed_step();
   if (member_.checkpoints().mislabelled()) {
-    host_.trouble =
-        rank::detail_of("the ranks gave different steps to one save, or not all called finish");
+    host_.trouble = rank::detail_of(mislabelled);
   } else if (member_.checkpoints().incomplete() && host_.trouble.empty()) {
     host_.trouble = rank::detail_of(
         "a rank went on after its save had failed, while others had saved that step");
   }
-  rank::found_memory_for([&] { reporter_.observe(member_, polled_at_, host_.trouble); });
+  rank::found_memory_for(
+      [&] { reporter_.observe(member_, polled_at_, host_.trouble, start_of_view()); });
   return has_polled ? host_.time_to_next_poll(member_) : pause_without_memory;
 }
 
@@ -306,10 +360,15 @@ bool Driver::is_current(const View& view) const {
 /// A holder keeps two checkpoints of each slot that it serves. Each slot stays within its share of
 /// the budget of each of its holders, so no holder ever has to refuse a shard.
 Result<> Driver::check_budget(const View& view, std::size_t length) {
-  const auto shares = [&](Rank holder) { return 2 * view.duties[holder.value].holds.size(); };
+  const bool has_copies = storage_ != Storage::disk;
+  const auto shares = [&](Rank holder) {
+    return (has_copies ? 2 * view.duties[holder.value].holds.size() : 0) +
+           shards_for_disk(view, holder);
+  };
   const auto budget = [&](Rank holder) { return view.entries[holder.value].checkpoint_bytes; };
   const auto room = [&](Rank holder) { return budget(holder) / shares(holder); };
-  const Rank tightest = std::ranges::min(view.holders[view.duties[self_.value].slot], {}, room);
+  const auto& holders = view.holders[view.duties[self_.value].slot];
+  const Rank tightest = has_copies ? std::ranges::min(holders, {}, room) : self_;
   if (length <= room(tightest)) return {};
   const Rank roomiest = std::ranges::max(view.members, {}, budget);
   if (length <= budget(roomiest) / shares(tightest)) member_.note_cramped(tightest);

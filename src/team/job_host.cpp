@@ -92,6 +92,7 @@ void JobHost::take_events(Member& member) {
     // What has befallen this process or its agent has befallen its unused endpoint too.
     if (event->rank == job_.world().rank()) retire(std::exchange(next_, {}));
     const bool was_gone = is_loss || event->cause == Cause::peer_left;
+    if (was_gone && member.view()->has_participant(event->rank)) ++lost_participants;
     if (was_gone && !rank::found_memory_for([&] { member.suspect(event->rank); }))
       member.note_shortage();
     if (!is_loss) member.trust(event->rank);
@@ -113,6 +114,10 @@ void JobHost::advance_transfers(Member& member) {
   }
 }
 
+std::size_t shards_for_disk(const View& view, Rank rank) {
+  return view.shape.storage != Storage::memory && view.duties[rank.value].slot != no_slot ? 1 : 0;
+}
+
 /// A holder keeps the memory for one more checkpoint. A spare gets that of its first before it is
 /// needed, since the whole team would wait for the new pages.
 bool JobHost::keep_memory_ready(const Member& member) {
@@ -120,7 +125,7 @@ bool JobHost::keep_memory_ready(const Member& member) {
   const View& view = *member.view();
   const Rank self = job_.world().rank();
   if (view.has_participant(self)) {
-    store_.trim(view.duties[self.value].holds.size());
+    store_.trim(view.duties[self.value].holds.size() + shards_for_disk(view, self));
     return false;
   }
   const std::size_t affordable = checkpoint_bytes_ / 2 / std::max(expected_shard_bytes_, mebibyte);

@@ -15,6 +15,9 @@ namespace orrery::team {
 /// application's reductions, which can count on 1 MB.
 inline constexpr std::size_t thread_stack_bytes = mebibyte + 256 * kibibyte;
 
+/// A slot keeps a shard for as long as the disk takes, while later ones come and go.
+std::size_t shards_for_disk(const View& view, Rank rank);
+
 class JobHost final : public Host {
  public:
   JobHost(Job job, Group all_ranks, std::size_t checkpoint_bytes)
@@ -34,6 +37,7 @@ class JobHost final : public Host {
   [[nodiscard]] const std::shared_ptr<ViewEndpoint>& view_endpoint() const { return current_; }
   /// The last thing that went wrong here and was no loss, if any.
   std::string trouble;
+  std::uint64_t lost_participants = 0;  ///< Counts them over all views.
 
   void send(Rank to, Message message) override;
   std::optional<Address> next_address() override;

@@ -39,6 +39,7 @@ std::string explain(const Member& member, const std::string& trouble) {
           "new checkpoint",
           crash_limit, kill_limit);
       break;
+    case Ending::folder_unusable: text = "the team can't start from its checkpoint folder"; break;
     case Ending::no_quorum:
       text = fmt::format("no quorum of the team's {} members can be reached",
                          member.view()->members.size());
@@ -64,7 +65,8 @@ Reporter::Reporter(const Job& job, Descriptor launcher)
     run_ = static_cast<std::uint16_t>(std::strtoul(run, nullptr, 10));
 }
 
-void Reporter::observe(const Member& member, Instant now, const std::string& trouble) {
+void Reporter::observe(const Member& member, Instant now, const std::string& trouble,
+                       std::optional<std::uint64_t> start) {
   using enum wire::TeamFate;
   const bool has_met_team = member.view()->number > 0;
   if (std::exchange(has_met_team_, has_met_team) != has_met_team) tell(running, "");
@@ -79,12 +81,14 @@ void Reporter::observe(const Member& member, Instant now, const std::string& tro
   const View& view = *member.view();
   const bool is_new = std::exchange(seen_view_, view.number) != view.number;
   if (!stalled_since_ && (is_new || member.revoked())) stalled_since_ = now;
-  if (!stalled_since_ || member.revoked() || view.number == 0) return;
+  if (!stalled_since_ || member.revoked() || view.number == 0 || !start) return;
 
-  // The first participant is the first to know that every rank and every copy is in place.
-  const bool speaks = view.participants.front() == job_.world().rank();
+  // The first participant is the first to know that every rank and every copy is in place. But
+  // only a slot knows what has been read from disk.
+  const Rank speaker = view.starts_from_disk() ? view.holders[0][0] : view.participants.front();
+  const bool speaks = speaker == job_.world().rank();
   if (speaks && member.checkpoints().confirmed_sequence() == 0) return;
-  if (view.number > 1) note_recovery(view, now - *stalled_since_);
+  if (view.number > 1) note_recovery(view, *start, now - *stalled_since_);
   stalled_since_.reset();
   figures_.clear();
   if (!speaks || view.number == 1) return;
@@ -92,10 +96,10 @@ void Reporter::observe(const Member& member, Instant now, const std::string& tro
   tell(running, describe(recoveries_.front(), view.reliefs));
 }
 
-void Reporter::note_recovery(const View& view, Duration took) {
+void Reporter::note_recovery(const View& view, std::uint64_t step, Duration took) {
   recoveries_.push_front({.generation = view.number,
                           .size = static_cast<std::uint32_t>(view.holders.size()),
-                          .step = view.base.label.step,
+                          .step = step,
                           .milliseconds = static_cast<std::uint32_t>(took / 1ms),
                           .lost_count = view.lost.size(),
                           .lost = view.lost});

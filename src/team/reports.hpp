@@ -22,13 +22,14 @@ class Reporter {
  public:
   Reporter(const Job& job, Descriptor launcher);
 
-  /// After each round of the protocol.
-  void observe(const Member& member, Instant now, const std::string& trouble);
+  /// After each round of the protocol. `start` is the step that the view starts from, once known.
+  void observe(const Member& member, Instant now, const std::string& trouble,
+               std::optional<std::uint64_t> start);
 
  private:
   [[nodiscard]] std::string describe(const wire::TeamRecovery& recovery,
                                      std::span<const Relief> reliefs) const;
-  void note_recovery(const View& view, Duration took);
+  void note_recovery(const View& view, std::uint64_t step, Duration took);
   void post_figures();
   void mark_spare(const Member& member);
   void tell(wire::TeamFate fate, const std::string& text) const;

@@ -53,7 +53,9 @@ Result<> check(const TeamPlan& plan, int rank_count) {
   if (plan.fewest_slots < 1 || plan.fewest_slots > plan.slots) {
     return refuse(fmt::format("fewest_slots is not from 1 to {}", plan.slots));
   }
-  if (plan.copies < 1) return refuse("the plan must have at least one copy");
+  if (plan.copies < (team::checkpoint_folder().empty() ? 1 : 0)) {
+    return refuse("the plan must have at least one copy, or none with --checkpoint-folder");
+  }
   if (plan.rack < -1) return refuse("racks are numbered from 0");
   if (plan.patience <= Timeout::zero()) return refuse("the plan's patience must be positive");
   return {};
@@ -92,7 +94,7 @@ const Endpoint& Generation::endpoint() const {
 }
 
 std::uint64_t Generation::step() const {
-  return attempt_->view->base.label.step;
+  return attempt_->first_step;
 }
 
 std::span<const Shard> Generation::shards() const {
@@ -118,6 +120,10 @@ Result<bool> Generation::wants_save() {
 
 std::uint64_t Generation::confirmed() const {
   return *attempt_->confirmed_step;
+}
+
+std::uint64_t Generation::on_disk() const {
+  return attempt_->crew ? attempt_->crew->safe_step.load() : 0;
 }
 
 Result<std::uint64_t> Generation::agree(std::uint64_t bits) {
@@ -148,7 +154,8 @@ Result<Team> Team::join(const TeamPlan& plan) {
         [](team::Driver* unused) {
           if (!unused->inherited()) delete unused;
         });
-    return driver->start().map([&] { return Team(driver); });
+    Team team(driver);
+    return driver->start().map([&] { return std::move(team); });
   });
 }
 
@@ -175,6 +182,7 @@ Result<Generation> Team::next() {
 TeamOutcome Team::outcome() const {
   const team::Ending ending = driver_->outcome();
   if (ending == team::Ending::keeps_crashing) return TeamOutcome::no_progress;
+  if (ending == team::Ending::folder_unusable) return TeamOutcome::checkpoint_lost;
   return static_cast<TeamOutcome>(ending);
 }
 

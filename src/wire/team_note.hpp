@@ -16,11 +16,15 @@ inline constexpr const char* team_crashed_variable = "ORRERY_TEAM_CRASHED";
 inline constexpr const char* team_run_variable = "ORRERY_TEAM_RUN";
 /// How many of the job's machines, counted from the last, only stand by at the start.
 inline constexpr const char* spare_machines_variable = "ORRERY_SPARE_MACHINES";
+/// The absolute path of `--checkpoint-folder`, and `--grace` in milliseconds.
+inline constexpr const char* team_folder_variable = "ORRERY_TEAM_FOLDER";
+inline constexpr const char* team_grace_variable = "ORRERY_TEAM_GRACE";
 
 /// A team's protocol uses the first on the job's endpoints, and the others are on a generation's.
 inline constexpr Context team_control_context{0x7fab0004};
 inline constexpr Context team_shard_context{0x7fab0005};
 inline constexpr Context team_agreement_context{0x7fab0006};
+inline constexpr Context team_disk_context{0x7fab0008};
 
 /// Each process says how the team has ended for it, and why. A note of `running` comes from one
 /// member of each generation but the first, and its text describes the recovery. Each process

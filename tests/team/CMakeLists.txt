@@ -43,9 +43,18 @@ endforeach()
 add_executable(team_ranks team_ranks.cpp)
 add_executable(team_ranks_in_c team_ranks.c)
 add_executable(stale_generation stale_generation.c)
-foreach(program team_ranks team_ranks_in_c stale_generation)
+add_executable(disk_ranks team_ranks.cpp faulty_disk.cpp)
+set_target_properties(disk_ranks PROPERTIES ENABLE_EXPORTS ON)
+foreach(program team_ranks team_ranks_in_c stale_generation disk_ranks)
   target_link_libraries(${program} PRIVATE orrery fmt::fmt-header-only)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
+
+foreach(kind Resuming BadFolders BadDisks Signals Kills StaleWriters PowerCuts)
+  add_test(NAME CheckpointFolder.${kind}
+           COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/folder_test.py ${kind})
+  set_tests_properties(CheckpointFolder.${kind} PROPERTIES LABELS team
+                       ENVIRONMENT_MODIFICATION BUILD=set:${PROJECT_BINARY_DIR})
 endforeach()
 
 orrery_tests(team orrery orrery_team_protocol test_commands)

@@ -29,7 +29,10 @@ static orrery_cause attempt(orrery_generation* generation, orrery_error* error) 
   if (orrery_endpoint_statistics(endpoint, &statistics, error) != ORRERY_OK) return error->cause;
   printf("counted to %d from %d in generation %d, with %d confirmed\n", (int)count, (int)first,
          (int)orrery_generation_number(generation), (int)orrery_generation_confirmed(generation));
-  return orrery_generation_finish(generation, error);
+  const orrery_cause cause = orrery_generation_finish(generation, error);
+  const int on_disk = (int)orrery_generation_on_disk(generation);
+  if (on_disk > 0) printf("step %d is on disk\n", on_disk);
+  return cause;
 }
 
 int main(void) {

@@ -9,6 +9,7 @@
 #include <map>
 #include <orrery/team.hpp>
 #include <thread>
+#include <utility>
 #include <vector>
 
 namespace {
@@ -148,8 +149,10 @@ Result<> attempt(Generation& generation) {
     if (step == 4 * steps_between_saves) trap("die_while_saving");
     if (group.rank().value == 0) {
       say("generation {} has confirmed step {}", generation.number(), generation.confirmed());
+      if (generation.on_disk() > 0) say("step {} is on disk", generation.on_disk());
     }
-    stops = std::filesystem::exists(arguments["until"]) ? 1 : 0;
+    const bool is_last = arguments.contains("last") && std::cmp_greater_equal(step, number("last"));
+    stops = is_last || std::filesystem::exists(arguments["until"]) ? 1 : 0;
     if (auto done = group.allreduce(std::span(&stops, 1), Reduction::maximum); !done) return done;
   }
   if (auto checked = check(group, cells, step); !checked) return checked;
@@ -173,6 +176,7 @@ int main(int count, char** words) {
     say("{}", team.error().message());
     return 2;
   }
+  if (arguments.contains("handle_term")) std::signal(SIGTERM, [](int) { ::_exit(0); });
   while (true) {
     auto generation = team->next();
     if (!generation) {

@@ -267,11 +267,11 @@ class Reader {
 
   static bool is_sound(const auto& /*value*/) { return true; }
   [[nodiscard]] bool is_sound(const Shape& shape) const {
-    return shape.copies > 0 && shape.fewest_slots > 0 &&
+    return shape.copies > 0 && shape.fewest_slots > 0 && shape.storage <= Storage::disk &&
            shape.slots <= static_cast<std::uint32_t>(rank_count_);
   }
   static bool is_sound(const Phase& phase) { return phase <= Phase::decide; }
-  static bool is_sound(const Ending& outcome) { return outcome <= Ending::keeps_crashing; }
+  static bool is_sound(const Ending& outcome) { return outcome <= Ending::folder_unusable; }
   static bool is_sound(const Repair& repair) { return repair <= Repair::urgent; }
   static bool is_sound(const Pause& pause) { return pause <= Pause::kept; }
   static bool is_sound(const Alert& alert) { return alert.concern <= Concern::change; }

@@ -37,6 +37,8 @@ class Member {
   void trust(Rank rank);
   /// Ends the present view.
   void revoke();
+  /// Ends the team for all, as no generation can start from the checkpoint folder.
+  void give_up_folder() { end(Ending::folder_unusable); }
   /// An event or `tick` has thrown for want of memory, and may be half done. This ends all that may
   /// depend on it: the view, and any ballot of this member. What it has promised, accepted and
   /// confirmed is never left half changed. Neither this nor `revoke` needs memory.

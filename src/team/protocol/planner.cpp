@@ -277,8 +277,9 @@ void compare(const View& view, const Promises& promises, View& next) {
 
 tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
                                              const Promises& promises, const Shape& shape) {
-  const std::optional<Checkpoint> base = choose_base(view, promises);
+  std::optional<Checkpoint> base = choose_base(view, promises);
   if (!base) return tl::unexpected(Ending::checkpoint_lost);
+  if (shape.storage == Storage::disk) base->shard_count = 0;
   const Sources sources = sources_of(*base, promises);
   if (std::ranges::any_of(sources, [](const auto& holders) { return holders.empty(); })) {
     return tl::unexpected(Ending::checkpoint_lost);

@@ -48,13 +48,13 @@ Slot View::heir_of(Slot shard) const {
   return std::uint64_t{shard} * holders.size() / base.shard_count;
 }
 
-std::vector<ShardId> View::inherited_by(Slot slot) const {
+std::vector<ShardId> View::dealt_to(Slot slot, const Checkpoint& checkpoint) const {
   const auto first_of = [&](std::uint64_t heir) -> Slot {
-    return (heir * base.shard_count + holders.size() - 1) / holders.size();
+    return (heir * checkpoint.shard_count + holders.size() - 1) / holders.size();
   };
   std::vector<ShardId> shards;
   for (Slot shard = first_of(slot); shard < first_of(slot + 1); ++shard) {
-    shards.push_back({base.id, shard});
+    shards.push_back({checkpoint.id, shard});
   }
   return shards;
 }

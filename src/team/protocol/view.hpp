@@ -64,18 +64,23 @@ enum class Ending : std::uint8_t {
   checkpoint_lost,
   too_few_members,
   keeps_crashing,
+  folder_unusable,
 };
 
 constexpr bool is_agreed(Ending ending) {
   return ending == Ending::finished || ending == Ending::no_progress ||
-         ending == Ending::keeps_crashing;
+         ending == Ending::keeps_crashing || ending == Ending::folder_unusable;
 }
+
+/// Where the bytes of checkpoints are kept. If it is only on disk, the protocol's shards are empty.
+enum class Storage : std::uint32_t { memory, memory_and_disk, disk };
 
 /// What the user wants of every view.
 struct Shape {
   std::uint32_t slots = 1;
   std::uint32_t fewest_slots = 1;
   std::uint32_t copies = 1;
+  Storage storage = Storage::memory;
 };
 
 /// One copy of a shard of the base that must be made when a view starts.
@@ -179,7 +184,12 @@ struct View {
   /// The slot that starts from a shard of the base. The shards are dealt out in order.
   [[nodiscard]] Slot heir_of(Slot shard) const;
   /// The shards of the base that a slot starts from.
-  [[nodiscard]] std::vector<ShardId> inherited_by(Slot slot) const;
+  [[nodiscard]] std::vector<ShardId> inherited_by(Slot slot) const { return dealt_to(slot, base); }
+  [[nodiscard]] std::vector<ShardId> dealt_to(Slot slot, const Checkpoint& checkpoint) const;
+  /// Whether the slots start from what the checkpoint folder has, which is at least the base.
+  [[nodiscard]] bool starts_from_disk() const {
+    return shape.storage != Storage::memory && base.shard_count == 0;
+  }
 };
 
 using SharedView = std::shared_ptr<const View>;

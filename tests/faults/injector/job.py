@@ -97,6 +97,8 @@ class Job:
         self.spare_cores = True
         self.client = []
         self.policy = "restart"
+        # For each launcher, also one that rejoins.
+        self.options = []
         self.shape = ["--machines", machines, "--ranks-per-machine", ranks_per_machine]
         self.environment = os.environ | {"ORRERY_SECRET": secrets.token_hex(16)}
 
@@ -213,7 +215,7 @@ class Job:
             options = [*options, "--bind", "none"]
         command = [*prefix, self.build / "bin/orrery", "run", *options, "--verbose"]
         command += ["--machine-index", machine.index, "--listen", f"{machine.host}:{machine.port}"]
-        command += ["--on-failure", self.policy, "--", *self.client]
+        command += [*self.options, "--on-failure", self.policy, "--", *self.client]
         with open(self.folder / f"machine-{machine.index}.log", "a") as log:
             machine.launcher = subprocess.Popen(
                 machine.inside(*map(str, command)),

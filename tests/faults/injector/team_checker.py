@@ -95,6 +95,15 @@ def check(record, fault_log, ended, slots, stops_with="", says=""):
         yield f"no rank says: {says}"
 
 
+def check_later_job(record, later):
+    """The first job has finished, so all that it has confirmed is in its checkpoint folder."""
+    yield from re.findall(r"WRONG.*|passing over.*|step \d+ is not on disk.*", record + later)
+    confirmed = max((each.step for each in _parse(Confirmation, CONFIRMATIONS, record)), default=0)
+    starts = _parse(Start, STARTS, later)
+    if not starts or min(start.step for start in starts) < confirmed:
+        yield f"a later job does not resume from step {confirmed:g} or after"
+
+
 def check_galaxy(record, digest):
     if set(re.findall(r"digest (\w+)", record)) != {digest}:
         yield "the answer is not that of a run with no fault"

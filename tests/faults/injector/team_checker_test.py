@@ -45,6 +45,12 @@ class TeamChecker(unittest.TestCase):
         self.assertRegex(verdict(RECORD, stops_with="no quorum"), "says: no quorum\n.*has to stop")
         self.assertIn("no rank says", verdict(RECORD, says="checkpoint_bytes"))
 
+    def test_requires_a_later_job_to_resume(self):
+        later = "50.0 generation 1 starts from step 1000 with 3 ranks: rank 0"
+        self.assertFalse(list(team_checker.check_later_job(RECORD, later)))
+        for bad in ("", later.replace("1000", "10"), later + " WRONG", later + " passing over"):
+            self.assertTrue(list(team_checker.check_later_job(RECORD, bad)))
+
     def test_compares_every_digest(self):
         self.assertFalse(list(team_checker.check_galaxy(RECORD + "digest 1f", "1f")))
         for digests in ("", "digest 1f digest 2e"):

@@ -2,6 +2,7 @@
 
 import functools
 import re
+import subprocess
 import threading
 import time
 
@@ -20,6 +21,8 @@ class TeamJob(Job):
         self.plan = plan
         self.policy = "recover"
         self.shape += ["--spare-machines", plan.spare_machines]
+        if plan.on_disk:
+            self.options = ["--checkpoint-folder", self.folder / "checkpoints"]
 
     def command(self, _client_options):
         program = self.build / "tests/team_ranks"
@@ -39,7 +42,12 @@ class TeamJob(Job):
         plan = self.plan
         slots = (plan.machines - plan.spare_machines) * plan.ranks_per_machine
         faults = (self.folder / "faults.log").read_text()
-        return team_checker.check(record, faults, ended, slots, plan.stops_with, plan.says)
+        yield from team_checker.check(record, faults, ended, slots, plan.stops_with, plan.says)
+        if plan.on_disk:
+            launcher = [self.build / "bin/orrery", "run", "--machines", "3", "--bind", "none"]
+            later = [*launcher, *self.options, "--", *self.command([]), "fewest=1"]
+            ran = subprocess.run(later, text=True, capture_output=True, timeout=60, check=False)
+            yield from team_checker.check_later_job(record, ran.stdout + ran.stderr)
 
 
 @functools.cache

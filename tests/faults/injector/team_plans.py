@@ -18,6 +18,8 @@ class TeamPlan(Plan):
     stops_with: str = ""
     # The record must have these words.
     says: str = ""
+    # It has a checkpoint folder, from which a later job must resume.
+    on_disk: bool = False
 
 
 def _deaths(random):
@@ -88,6 +90,19 @@ def _beyond_the_promises():
     ]
 
 
+def _with_a_folder():
+    """Machine 0 leads the writing at first. Those that are cut off or frozen keep the folder."""
+    rounds = [
+        [fault(f.StopMachine, LASTING, [0])],
+        [fault(f.Cut, LASTING, [1], [0, 2, 3, 4])],
+        [fault(f.LosePower, 1, [2], through=3)],
+    ]
+    return [
+        TeamPlan(name, rounds, 5, 1, [copies, "fewest=3"], on_disk=True)
+        for name, copies in {"folder": "copies=3", "folder-alone": "copies=0"}.items()
+    ]
+
+
 def _galaxies():
     """Machines 0 and 1 compute, and machine 2 holds the third copies.
 
@@ -131,4 +146,4 @@ def teams(random):
         says="needs a checkpoint_bytes of",
     )
     plans = [*mixed, _failing_paths(), _racks(), full_budget, *_beyond_the_promises()]
-    return [*plans, *_galaxies()]
+    return [*plans, *_with_a_folder(), *_galaxies()]

@@ -1,0 +1,60 @@
+// The checkpoint folder, as one process of one job uses it. Each checkpoint is a folder in it,
+// which gets its final name only once all its files are synced.
+//
+// A lock keeps a second job out. But locks can lapse, and a process of an older generation may wake
+// at any line. So safety rests on the order of `Name`s: nobody writes under another's name, and
+// nobody removes a name that is greater than the one that it writes. See
+// journal/checkpoints-on-disk.md.
+#pragma once
+
+#include <mutex>
+
+#include "team/disk/shard_file.hpp"
+
+namespace orrery::team::disk {
+
+class Folder {
+ public:
+  Folder(std::filesystem::path path, std::uint64_t job) : path_(std::move(path)), job_(job) {}
+
+  struct Claim {
+    Name name;                ///< Of its series and number only.
+    std::vector<Name> whole;  ///< The checkpoints that it has found, the newest first.
+    bool found_partial = false;
+  };
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] std::uint64_t job() const { return job_; }
+  [[nodiscard]] std::filesystem::path path_of(Name name, bool is_whole) const;
+
+  // Slot 0 calls these for its generation.
+  /// Only a team that has not used the folder yet `may_take_over` from another job.
+  Tried<Claim> claim(bool may_take_over);
+  /// Makes a place for a checkpoint, and room. `safe_step` is that of a good one, or 0.
+  Tried<Name> begin(std::uint64_t generation, std::uint64_t step, std::uint64_t safe_step,
+                    bool keeps_older);
+  Tried<> commit(const Stamp& stamp);
+  /// Removes what is partial up to that name, and the earlier checkpoints from before `safe_step`,
+  /// but for the newest of those if it `keeps_older`. What it can't remove is tried next time.
+  void prune(Name name, std::uint64_t safe_step, bool keeps_older) const;
+
+  // Every slot calls these.
+  /// Whether this machine sees that claim.
+  [[nodiscard]] Tried<> check_shared(Name claim) const;
+  /// Keeps other jobs out for as long as this process lives.
+  Tried<> hold();
+
+ private:
+  struct Listing;
+  [[nodiscard]] Tried<Listing> list() const;
+  [[nodiscard]] Tried<Name> own_claim() const;
+  [[nodiscard]] std::filesystem::path path_of_claim(Name claim, std::uint64_t job) const;
+  Tried<> await_other_jobs();
+
+  std::filesystem::path path_;
+  std::uint64_t job_;
+  std::mutex mutex_;  ///< For `lock_`, as a generation may start while the last still writes.
+  Descriptor lock_;
+};
+
+}  // namespace orrery::team::disk

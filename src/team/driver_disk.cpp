@@ -1,0 +1,197 @@
+// How the driver joins the checkpoint folder to the protocol.
+//
+// With copies in memory, each checkpoint that the protocol confirms is offered to the keeper. With
+// none it is the other way round: a save goes to the keeper, and once it is on disk, the protocol
+// confirms an empty checkpoint of that step.
+#include "team/driver.hpp"
+#include "team/streaming_copy.hpp"
+#include "wire/identity.hpp"
+
+namespace orrery::team {
+
+using rank::error;
+
+std::string checkpoint_folder() {
+  const char* path = std::getenv(wire::team_folder_variable);
+  return path != nullptr ? path : "";
+}
+
+Result<> Driver::start_keeper() {
+  const Lock lock(mutex_);
+  const auto own = std::bit_cast<wire::EndpointAddress>(host_.job().address());
+  keeper_ =
+      std::make_shared<disk::Keeper>(checkpoint_folder(), own.agent.job, [this] { doze_.rouse(); });
+  const char* given = std::getenv(wire::team_grace_variable);
+  const Duration grace = (given != nullptr ? std::atol(given) : 0) * 1ms;
+  const auto started = keeper_->start().and_then([&] {
+    return reprieve_.start(
+        [this, grace](bool is_handled) { make_use_of_grace(grace, is_handled); });
+  });
+  if (!started) return error(Operation::join, Cause::system, started.error());
+  return {};
+}
+
+Result<> Driver::join_crew(Attempt& attempt, Lock& lock) {
+  const View& view = *attempt.view;
+  if (view.shape.storage != storage_) {
+    return error(Operation::join, Cause::bad_setting,
+                 "the team's processes differ in --checkpoint-folder, or in having copies");
+  }
+  auto group = attempt.endpoint->group().with_context(wire::team_disk_context);
+  if (!group) return revoked(view);
+  dismiss_crew();
+  crew_ = attempt.crew = std::make_shared<disk::Crew>(attempt.view, attempt.endpoint, *group);
+  crew_->safe_step = safe_step_;
+  saved_step_ = offered_step_ = attempt.first_step;
+  if (!view.starts_from_disk()) {
+    disk::Shards shards;
+    for (std::size_t index = 0; index < attempt.shards.size(); ++index) {
+      shards.emplace_back(attempt.shards[index].rank.value, attempt.restored[index]);
+    }
+    keeper_->offer({crew_, attempt.first_step, view.base.shard_count, std::move(shards)});
+    has_used_folder_ = true;
+    return {};
+  }
+
+  lock.unlock();
+  auto shards = attempt.crew->resume(keeper_->folder(), has_used_folder_);
+  const bool is_hopeless = !shards && shards.error().kind != disk::Trouble::Kind::revoked;
+  if (is_hopeless && attempt.crew->leads()) disk::say(shards.error().text);
+  lock.lock();
+  if (is_hopeless) {
+    host_.trouble = shards.error().text;
+    // The others leave it to the one that has said why.
+    if (attempt.crew->leads() && !has_ended()) member_.give_up_folder();
+    doze_.rouse();
+    progress_.wait(lock, [&] { return !is_current(view); });
+  }
+  if (!shards || !is_current(view)) return revoked(view);
+  for (auto& [index, shard] : *shards) {
+    attempt.shards.push_back({Rank{static_cast<std::int32_t>(index)}, shard->bytes()});
+    attempt.restored.push_back(std::move(shard));
+  }
+  has_used_folder_ = true;
+  first_step_ = *confirmed_step_ = attempt.first_step = attempt.last_step = crew_->safe_step;
+  doze_.rouse();
+  return {};
+}
+
+void Driver::dismiss_crew() {
+  if (!crew_) return;
+  crew_->is_dismissed = true;
+  safe_step_ = std::exchange(crew_, {})->safe_step;
+  keeper_->offer({});
+  first_step_.reset();
+  unwritten_step_ = known_failures_ = 0;
+}
+
+/// There is never more than the program's state and one copy of it.
+Result<> Driver::save_to_disk(Attempt& attempt, Label label, ConstBytes state, Lock& lock) {
+  lock.unlock();
+  attempt.shards.clear();
+  std::erase_if(attempt.restored, [&](const SharedShard& shard) {
+    const ByteSpan bytes = shard->bytes();
+    return state.data() < bytes.data() || state.data() > bytes.data() + bytes.size();
+  });
+  if (!attempt.staged) attempt.staged = std::make_shared<StoredShard>();
+  StoredShard& staged = *attempt.staged;
+  if (staged.memory.bytes().size() < state.size()) {
+    staged.memory = {};
+    auto memory = ShardMemory::of_system(ShardMemory::with_room_to_grow(state.size()));
+    if (!memory) return tl::unexpected(memory.error());
+    staged.memory = std::move(*memory);
+  }
+  staged.header = {label.step, 0, state.size()};
+  streaming_copy(state, staged.bytes());
+  attempt.restored.clear();
+  lock.lock();
+
+  const View& view = *attempt.view;
+  if (!is_current(view)) return revoked(view);
+  known_failures_ = crew_->failures;
+  keeper_->offer({crew_,
+                  label.step,
+                  static_cast<std::uint32_t>(view.holders.size()),
+                  {{view.duties[self_.value].slot, attempt.staged}}});
+  attempt.last_step = saved_step_ = unwritten_step_ = label.step;
+  pauses_at_write_ = member_.wants_pause();
+  return pauses_at_write_ ? pause(view, lock) : Result<>();
+}
+
+void Driver::tend_disk() {
+  if (crew_->is_mislabelled) host_.trouble = rank::detail_of(mislabelled);
+  if (crew_->is_dismissed && is_current(crew_->view())) {
+    member_.revoke();
+    doze_.rouse();
+  }
+  if (!is_current(crew_->view())) return dismiss_crew();
+  const Checkpoints& checkpoints = member_.checkpoints();
+  const Checkpoint& confirmed = checkpoints.confirmed();
+  if (unwritten_step_ != 0 && crew_->safe_step >= unwritten_step_) {
+    const Label label{std::exchange(unwritten_step_, 0)};
+    host_.store().put(checkpoints.next_shard(),
+                      std::make_shared<StoredShard>(StoredShard{{label.step}}));
+    member_.save(label, pauses_at_write_);
+    doze_.rouse();
+  } else if (storage_ != Storage::disk && confirmed.label.step > offered_step_ &&
+             !confirmed.label.last) {
+    const Slot slot = member_.view()->duties[self_.value].slot;
+    offered_step_ = confirmed.label.step;
+    keeper_->offer({crew_,
+                    offered_step_,
+                    confirmed.shard_count,
+                    {{slot, host_.store().find({confirmed.id, slot})}}});
+  }
+}
+
+void Driver::watch_disk(Lock& lock) {
+  const auto crew = crew_;
+  if (!crew) return;
+  lock.unlock();
+  reprieve_.take_signal();
+  keeper_->note_delay(*crew, patience_);
+  lock.lock();
+}
+
+void Driver::hurry_disk() {
+  if (const auto& endpoint = host_.view_endpoint()) endpoint->spread_saves_over({});
+  if (crew_ && storage_ != Storage::disk) known_failures_ = crew_->failures;
+  keeper_->hurry();
+  doze_.rouse();
+}
+
+bool Driver::is_done_with(std::uint64_t step) const {
+  return crew_ && (crew_->safe_step >= step || crew_->failures > known_failures_);
+}
+
+void Driver::await_disk(const View& view, Instant deadline, Lock& lock) {
+  if (!keeper_ || !is_current(view)) return;
+  hurry_disk();
+  progress_.wait_until(lock, deadline,
+                       [&] { return !is_current(view) || is_done_with(saved_step_); });
+}
+
+/// Any process that goes may revoke the generation that writes. So one with no slot waits for the
+/// first that has, which goes only when there is nothing left to write.
+void Driver::make_use_of_grace(Duration grace, bool is_handled) {
+  Lock lock(mutex_);
+  const Instant now = Clock::now();
+  grace_ends_at_ = now + grace;
+  hurry_disk();
+  const std::uint64_t losses = host_.lost_participants;
+  const std::uint64_t saved = crew_ ? saved_step_ : member_.checkpoints().confirmed().label.step;
+  progress_.wait_until(lock, now + (is_handled ? grace / 2 : grace), [&] {
+    // A save that a revocation has overtaken may never be confirmed.
+    const std::uint64_t step = crew_ ? std::min(saved, saved_step_) : saved;
+    return has_ended() || member_.view()->number == 0 || host_.lost_participants > losses ||
+           is_done_with(step) || (member_.has_slot() && step <= safe_step_);
+  });
+}
+
+std::optional<std::uint64_t> Driver::start_of_view() const {
+  const View& view = *member_.view();
+  if (!view.starts_from_disk()) return view.base.label.step;
+  return member_.has_slot() ? first_step_ : std::max(view.base.label.step, safe_step_);
+}
+
+}  // namespace orrery::team
