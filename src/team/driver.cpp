@@ -291,8 +291,8 @@ auto Driver::standing() const {
   const Checkpoints& checkpoints = member_.checkpoints();
   return std::tuple(member_.view()->number, member_.revoked(), has_ended(),
                     checkpoints.confirmed_sequence(), checkpoints.held_count(),
-                    checkpoints.is_paused(), member_.wants_trial(),
-                    host_.lost_participants, unwritten_step_, crew_ ? crew_->safe_step.load() : 0,
+                    checkpoints.is_paused(), member_.wants_trial(), host_.lost_participants,
+                    unwritten_step_, crew_ ? crew_->safe_step.load() : 0,
                     crew_ ? crew_->failures.load() : 0);
 }
 
