@@ -39,7 +39,8 @@ struct TeamPlan {
   /// What a process may keep of checkpoints. Only a restore may pass it. 0 means an equal share
   /// of half of the memory that its machine and control group allow, within its allocator's limit.
   std::uint64_t checkpoint_bytes = 0;
-  /// How long to wait for a generation before giving up.
+  /// How long to wait for a generation before giving up. An error deadline of over 5 s adds four
+  /// times its excess.
   Timeout patience = std::chrono::seconds(60);
 };
 

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "agent/waking.hpp"
+#include "base/error_deadline.hpp"
 #include "base/suspension.hpp"
 
 namespace orrery::agent {
@@ -22,7 +23,7 @@ constexpr Duration acknowledgement_interval = 50us;
 /// An idle loop still has payloads to place and backlogs to write, but need not look every round.
 constexpr Duration idle_flush_interval = 50us;
 /// Copy workers go on for this long after the control thread last looked at the leases.
-constexpr Duration mover_licence = 1s;
+constexpr TimeLimit mover_licence = at_most(1s);
 /// Reads come in chains, so after one, others are expected for this long.
 constexpr Duration chain_time = 10ms;
 /// What the control thread copies at a time, and so the most that a read waits behind. A
@@ -30,7 +31,7 @@ constexpr Duration chain_time = 10ms;
 constexpr std::size_t piece_bytes = 128 * kibibyte;
 constexpr std::size_t piece_bytes_beside_reads = 24 * kibibyte;
 /// An agent that nobody owns stops waiting for its ranks after this.
-constexpr Duration attach_patience = 120s;
+constexpr TimeLimit attach_patience = at_least(120s);
 
 }  // namespace
 

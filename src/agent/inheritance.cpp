@@ -30,6 +30,7 @@ Outcome<Inheritance> Inheritance::collect() {
   using wire::AgentDescriptor;
   const auto settings = Settings::from_environment();
   if (!settings) return tl::unexpected(settings.error());
+  TimeLimit::set_error_deadline(settings->error_deadline);
   Descriptor plan_file = inherit(AgentDescriptor::plan);
   const auto content = read_memory_file(plan_file);
   plan_file.release();

@@ -5,13 +5,14 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include "base/error_deadline.hpp"
 #include "os/socket.hpp"
 
 namespace orrery::agent {
 namespace {
 
 /// An owner hears from its agent this often.
-constexpr Duration pulse_interval = 250ms;
+constexpr TimeLimit pulse_interval = at_most(250ms);
 
 bool has_unread_packets(const Descriptor& socket) {
   int bytes = 0;

@@ -18,7 +18,7 @@
 namespace orrery::agent {
 namespace {
 
-constexpr Duration late_gap = 3 * core::tick_interval;
+constexpr TimeLimit late_gap = 3 * core::tick_interval;
 /// Beside fewer threads on a core, the agent's equal share is enough.
 constexpr std::size_t starving_crowd = 400;
 constexpr std::size_t many_threads = 200;

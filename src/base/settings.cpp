@@ -51,6 +51,19 @@ SettingDescription count(std::string_view name, std::uint64_t Settings::*field, 
           [=](const Settings& settings) { return print_count(settings.*field); }};
 }
 
+SettingDescription seconds(std::string_view name, std::uint64_t Settings::*field,
+                           std::uint64_t least, std::uint64_t most, std::string_view meaning) {
+  const auto parse = [=](Settings& settings, std::string_view text) -> Outcome<> {
+    const auto value = parse_count(text);
+    if (!value || *value < least || *value > most || std::isdigit(text.back()) == 0)
+      return failure("expected whole seconds from {} to {}", least, most);
+    settings.*field = *value;
+    return {};
+  };
+  return {name, meaning, parse,
+          [=](const Settings& settings) { return std::to_string(settings.*field); }};
+}
+
 /// `words` name the field's values in order, from 0.
 template <typename Value>
 SettingDescription choice(std::string_view name, Value Settings::*field,
@@ -111,6 +124,9 @@ std::span<const SettingDescription> setting_descriptions() {
             "registered memory on each machine; unless set, more for over eight ranks"),
       count("allocator_bytes", &Settings::allocator_bytes, mebibyte, tebibyte,
             "address space that each process reserves for Orrery's allocator"),
+      seconds("error_deadline", &Settings::error_deadline, TimeLimit::least_seconds,
+              TimeLimit::most_seconds,
+              "seconds within which a loss gives errors; two fifths of them are a harmless pause"),
       choice("protocol", &Settings::protocol, {"automatic", "eager", "pull", "pipeline"},
              "the protocol that senders propose"),
       choice("network", &Settings::network, network_names(),

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/error_deadline.hpp"
 #include "base/network_profile.hpp"
 #include "base/outcome.hpp"
 #include "orrery/types.hpp"
@@ -20,6 +21,7 @@ struct Settings {
   std::uint64_t buffered_bytes = 64 * mebibyte;
   std::uint64_t pinned_bytes = 2 * gibibyte;
   std::uint64_t allocator_bytes = 64 * gibibyte;
+  std::uint64_t error_deadline = TimeLimit::usual_seconds;
   Protocol protocol = Protocol::automatic;
   /// Any other network is emulated, which shows how a program would fare on that link. It gains no
   /// speed, and is off since it only adds delays. Choose one to try a program or a protocol choice

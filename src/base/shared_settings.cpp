@@ -3,13 +3,17 @@
 namespace orrery {
 namespace {
 
-std::string_view checksum_word(const SharedSettings& settings) {
+std::string checksum_word(const SharedSettings& settings) {
   return settings.checksum != 0 ? "on" : "off";
 }
 
-std::string_view network_word(const SharedSettings& settings) {
+std::string network_word(const SharedSettings& settings) {
   const auto index = static_cast<std::size_t>(settings.network);
-  return index < network_profiles.size() ? network_profiles[index].name : "unknown";
+  return std::string(index < network_profiles.size() ? network_profiles[index].name : "unknown");
+}
+
+std::string deadline_word(const SharedSettings& settings) {
+  return std::to_string(settings.error_deadline);
 }
 
 }  // namespace
@@ -17,7 +21,8 @@ std::string_view network_word(const SharedSettings& settings) {
 Outcome<> require_equal(const SharedSettings& one, std::string_view place,
                         const SharedSettings& other, std::string_view other_place) {
   for (const auto& [variable, word] :
-       {std::pair{"ORRERY_CHECKSUM", &checksum_word}, std::pair{"ORRERY_NETWORK", &network_word}}) {
+       {std::pair{"ORRERY_CHECKSUM", &checksum_word}, std::pair{"ORRERY_NETWORK", &network_word},
+        std::pair{"ORRERY_ERROR_DEADLINE", &deadline_word}}) {
     if (word(one) == word(other)) continue;
     return failure("{} is '{}' {} but '{}' {}; it must be the same everywhere", variable, word(one),
                    place, word(other), other_place);

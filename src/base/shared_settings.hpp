@@ -1,5 +1,5 @@
-// The settings that describe the path between machines, and so must be equal at all that talk to
-// each other. Every other setting governs one machine or one process, and may differ.
+// The settings that describe the path between machines or time it, and so must be equal at all that
+// talk to each other. Every other setting governs one machine or one process, and may differ.
 #pragma once
 
 #include "base/settings.hpp"
@@ -10,10 +10,12 @@ namespace orrery {
 struct SharedSettings {
   std::uint8_t checksum = 0;
   NetworkName network = NetworkName::native;
-  std::uint16_t unused = 0;
+  std::uint16_t error_deadline = TimeLimit::usual_seconds;
 
   static SharedSettings of(const Settings& settings) {
-    return {.checksum = settings.checksum, .network = settings.network};
+    return {.checksum = settings.checksum,
+            .network = settings.network,
+            .error_deadline = static_cast<std::uint16_t>(settings.error_deadline)};
   }
   friend bool operator==(const SharedSettings&, const SharedSettings&) = default;
 };

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "base/time.hpp"
+#include "base/error_deadline.hpp"
 
 namespace orrery {
 
@@ -31,7 +31,7 @@ class Silence {
   }
 
   [[nodiscard]] Duration length() const {
-    return watched_ + std::clamp(missed_ - discount, Duration{}, lease_duration - grace);
+    return watched_ + std::clamp<Duration>(missed_ - discount, Duration{}, lease_duration - grace);
   }
   /// Whether the latest look has found a new sign.
   [[nodiscard]] bool found_sign() const { return found_sign_; }
@@ -41,9 +41,9 @@ class Silence {
   [[nodiscard]] Duration age_when_found() const { return age_when_found_; }
 
  private:
-  static constexpr Duration grace = 1s;
+  static constexpr TimeLimit grace = at_most(1s);
   /// A harmless pause of the machine, and then one of the process, last 4 s and a pulse.
-  static constexpr Duration discount = 700ms;
+  static constexpr TimeLimit discount = in_proportion(700ms);
 
   Duration interval_;
   Duration watched_{};

@@ -70,9 +70,10 @@ Outcome<> check(const SettingDescription& setting, const Given& given) {
   });
 }
 
-Outcome<> check_variables() {
+Outcome<> adopt_variables() {
   namespace variable = bootstrap::variable;
-  return Settings::from_environment().and_then([](const Settings&) {
+  return Settings::from_environment().and_then([](const Settings& settings) {
+    TimeLimit::set_error_deadline(settings.error_deadline);
     return refuse_misspelt_variables({variable::bind, variable::poll, variable::listen,
                                       variable::agent_program, Secret::variable});
   });
@@ -117,7 +118,7 @@ Outcome<SettingSources> export_settings(const Choices& choices) {
     ::setenv(variable.c_str(), weakest_first.back().text.c_str(), 1);
     sources[name] = weakest_first.back().source;
   }
-  return check_variables().map([&] { return sources; });
+  return adopt_variables().map([&] { return sources; });
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-#include "base/time.hpp"
+#include "base/error_deadline.hpp"
 
 namespace orrery::core {
 
@@ -45,11 +45,11 @@ class AgentClock {
   [[nodiscard]] bool has_skipped_since(Instant then) const { return then < skipped_to_; }
 
  private:
-  static constexpr Duration least_pause = 250ms;
+  static constexpr TimeLimit least_pause = at_most(250ms);
   /// Neighbours that have lost a machine still ping it this often.
-  static constexpr Duration time_to_be_told = 300ms;
-  static constexpr Duration time_to_catch_up = 100ms;
-  static constexpr Duration time_to_answer = 90ms;
+  static constexpr TimeLimit time_to_be_told = at_most(300ms);
+  static constexpr TimeLimit time_to_catch_up = at_most(100ms);
+  static constexpr TimeLimit time_to_answer = at_most(90ms);
 
   Duration skipped_{};
   Instant paused_at_{-1h};

@@ -184,7 +184,8 @@ void Engine::tick() {
   const Duration gap = environment_.now - last_tick_;
   const Duration skipped = environment_.clock.skipped();
   const Duration skipped_in_gap = skipped - std::exchange(skipped_at_tick_, skipped);
-  const Duration elapsed = std::clamp(gap - skipped_in_gap, Duration{}, 2 * tick_interval);
+  const Duration elapsed =
+      std::clamp<Duration>(gap - skipped_in_gap, Duration{}, 2 * tick_interval);
   environment_.clock.note_tick(std::exchange(last_tick_, environment_.now), environment_.now);
   environment_.host_load.note_tick(gap - tick_interval);
   lifecycle_.tick(gap);

@@ -12,14 +12,15 @@
 #include <utility>
 
 #include "base/descriptor.hpp"
+#include "base/error_deadline.hpp"
 
 namespace orrery::ipc {
 namespace {
 
 /// A shorter gap between two looks leaves a rank ample time for its next pulse.
-constexpr Duration least_pause = 1s;
+constexpr TimeLimit least_pause = at_most(1s);
 /// A thread that is stopped during a freeze is runnable too, for a moment after the thaw.
-constexpr Duration time_to_stop = 100ms;
+constexpr TimeLimit time_to_stop = at_most(100ms);
 
 /// False if the system won't say.
 bool is_runnable(pid_t process, pid_t thread) {

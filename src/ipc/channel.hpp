@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 
+#include "base/error_deadline.hpp"
 #include "base/silence.hpp"
 #include "ipc/affinity.hpp"
 #include "ipc/core_set.hpp"
@@ -20,7 +21,7 @@
 namespace orrery::ipc {
 
 /// Each side writes the time to its pulse at least this often.
-inline constexpr Duration pulse_interval = 250ms;
+inline constexpr TimeLimit pulse_interval = at_most(250ms);
 
 inline constexpr std::size_t courier_limit = 8;
 

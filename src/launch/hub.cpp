@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error_deadline.hpp"
 #include "bootstrap/listen_address.hpp"
 #include "launch/mpi/server_host.hpp"
 #include "launch/output.hpp"
@@ -14,7 +15,7 @@ namespace {
 /// A machine that is told to stop says within `exit_patience` what its ranks have done.
 constexpr Duration blame_patience = exit_patience + 1s;
 /// A sound link may look silent for one pulse.
-constexpr Duration notable_silence = 2 * Link::pulse_interval;
+constexpr TimeLimit notable_silence = 2 * Link::pulse_interval;
 
 }  // namespace
 
@@ -304,7 +305,8 @@ void Hub::hand_out_table_if_all_are_here() {
   if (acceptor_) acceptor_->end_meeting();
   broadcast({.kind = Message::Kind::table, .body = table.encode()});
   // An agent that is still missing then is lost like any other.
-  loop_.after(std::max(plan_.meeting_patience(), Link::silence_limit), [this] { begin_job(); });
+  loop_.after(std::max<Duration>(plan_.meeting_patience(), Link::silence_limit),
+              [this] { begin_job(); });
 }
 
 /// The job keeps to IPv6 only if a machine has nothing else, or if all have come that way.

@@ -6,6 +6,7 @@
 #include <deque>
 #include <memory>
 
+#include "base/error_deadline.hpp"
 #include "launch/event_loop.hpp"
 #include "launch/job_plan.hpp"
 #include "wire/team_news.hpp"
@@ -75,11 +76,11 @@ class Link {
   /// A longer message ends the link.
   static constexpr std::uint64_t body_limit = gibibyte;
   /// Time is counted in pulses, so that a listener's own pause is held against nobody.
-  static constexpr Duration pulse_interval = 500ms;
+  static constexpr TimeLimit pulse_interval = at_most(500ms);
   /// Well past the point where the agents have given each other up.
-  static constexpr Duration silence_limit = 15s;
+  static constexpr TimeLimit silence_limit = in_proportion(15s);
   /// A reset may come with a harmless cut or pause.
-  static constexpr Duration patience_after_reset = lease_duration + pulse_interval;
+  static constexpr TimeLimit patience_after_reset = lease_duration + pulse_interval;
 
   enum class Peer : std::uint8_t {
     parent,  ///< This process can't outlive it, so its silence is not timed.

@@ -11,6 +11,7 @@
 #include <list>
 #include <set>
 
+#include "base/error_deadline.hpp"
 #include "launch/agent_supervisor.hpp"
 #include "launch/children.hpp"
 #include "launch/job_clock.hpp"
@@ -26,9 +27,9 @@ namespace orrery::launch {
 class Machine {
  public:
   /// How long its agent may take to pass an order to stop on. It outlasts the wait for a cut.
-  static constexpr Duration longest_passing_on = Link::silence_limit + 5s;
+  static constexpr TimeLimit longest_passing_on = Link::silence_limit + 5s;
   /// Ranks pass the end of their team on for this long. One that hasn't heard by then never will.
-  static constexpr Duration straggler_patience = 5s;
+  static constexpr TimeLimit straggler_patience = at_least(5s);
 
   /// For when the team has ended for some process, after which one that stays stopped would hold
   /// the job up for ever. It is woken and not killed, as the team may yet go on with it.

@@ -1,6 +1,7 @@
 // How a machine stops, and how it comes by its exit status.
 #include <algorithm>
 
+#include "base/error_deadline.hpp"
 #include "launch/machine.hpp"
 #include "launch/signals.hpp"
 
@@ -12,9 +13,9 @@ constexpr Duration verdict_patience = exit_patience + 2s;
 /// Ranks' daemons are the coordinator's to end, unless a reader keeps it waiting for longer.
 constexpr Duration stall_time = 1s;
 /// An agent speaks several times as often.
-constexpr Duration frozen_agent_time = 1s;
-/// This leaves its successor time to reach the other agents, which wait for 15 s.
-constexpr Duration frozen_agent_patience = 10s;
+constexpr TimeLimit frozen_agent_time = at_most(1s);
+/// This leaves its successor time to reach the other agents, which wait for three deadlines.
+constexpr TimeLimit frozen_agent_patience = in_proportion(10s);
 constexpr Duration output_poll_interval = 50ms;
 
 void report_cut_output(Rank rank) {
@@ -238,7 +239,7 @@ bool Machine::needs_agent_to_run() const {
 
 /// Its silence is counted in looks, so that a pause of the launcher's own is not held against it.
 void Machine::watch_agent(Duration silence) {
-  if (silence == frozen_agent_patience && agent_.process() != 0) {
+  if (silence >= frozen_agent_patience && agent_.process() != 0) {
     report(fmt::format("the agent of machine {} is frozen; killing it", place_.id.value));
     agent_.signal(SIGKILL);
     silence = 0s;

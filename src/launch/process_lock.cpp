@@ -8,7 +8,7 @@
 #include <atomic>
 
 #include "base/descriptor.hpp"
-#include "base/time.hpp"
+#include "base/error_deadline.hpp"
 #include "ipc/channel.hpp"
 #include "launch/descendants.hpp"
 
@@ -20,7 +20,7 @@ constexpr std::size_t spawning_lanes = 4;
 /// How often one that waits looks at the holder.
 constexpr Duration watch_interval = 100ms;
 /// Taking a turn at writing tears a line, which a harmless pause must not do.
-constexpr Duration longest_stop = 3s;
+constexpr TimeLimit longest_stop = at_least(3s);
 
 /// Each has the id of the process whose turn it is, or 0.
 using Lanes = std::array<std::atomic<std::uint32_t>, writing_lanes + spawning_lanes>;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/error_deadline.hpp"
 #include "bootstrap/listen_address.hpp"
 #include "os/handshake.hpp"
 
@@ -12,7 +13,7 @@ namespace orrery::launch {
 namespace {
 
 /// For one attempt at a connection, and for a live agent to hand over its table.
-constexpr Duration answer_patience = 10s;
+constexpr TimeLimit answer_patience = at_least(10s);
 /// A witness that is cut off or paused must not hold a rejoin up for long.
 constexpr Duration witness_patience = 200ms;
 /// Lets the hub's own timer go first, as it knows who is missing.
@@ -61,7 +62,7 @@ Outcome<Descriptor> reach(JobPlan& plan, const wire::Greeting& greeting, Instant
   bool is_open = plan.rejoins();
   int wrong_answers = 0;
   Instant looked_up_at = Clock::now();
-  for (; Clock::now() < deadline; std::this_thread::sleep_for(Uplink::redial_pause)) {
+  for (; Clock::now() < deadline; std::this_thread::sleep_for(Uplink::redial_pause.get())) {
     if (Clock::now() - looked_up_at >= lookup_interval) {
       auto found = plan.look_up_contacts();
       if (found && !std::ranges::is_permutation(*found, plan.contacts)) plan.contacts = *found;
@@ -177,7 +178,8 @@ void ask_witnesses(wire::JobTable& table, wire::MachineId machine, const JobPlan
 
 /// The job's table, and this machine's address as its informant was reached from.
 Outcome<std::pair<wire::JobTable, wire::NetworkAddress>> ask_informant(JobPlan& plan) {
-  const Instant deadline = Clock::now() + std::min(plan.meeting_patience(), answer_patience);
+  const Instant deadline =
+      Clock::now() + std::min<Duration>(plan.meeting_patience(), answer_patience);
   while (true) {
     const auto agent = reach(plan, {.purpose = wire::Purpose::table}, deadline);
     if (!agent) return tl::unexpected(agent.error());
@@ -187,7 +189,7 @@ Outcome<std::pair<wire::JobTable, wire::NetworkAddress>> ask_informant(JobPlan& 
     auto table = reply.and_then(wire::JobTable::decode);
     if (table) return std::pair{std::move(*table), *reachable};
     // The connection may only have been reset, or the reply damaged.
-    std::this_thread::sleep_for(Uplink::redial_pause);
+    std::this_thread::sleep_for(Uplink::redial_pause.get());
     if (reply || Clock::now() >= deadline)
       return failure("cannot fetch the job's table: {}", table.error());
   }

@@ -1,5 +1,6 @@
 #include "launch/uplink.hpp"
 
+#include "base/error_deadline.hpp"
 #include "launch/thread.hpp"
 #include "os/send_progress.hpp"
 
@@ -8,9 +9,9 @@ namespace {
 
 /// A connection that has missed two pulses is replaced. A firewall may have forgotten it without a
 /// word, and after a cut a new one is quicker than TCP's next try.
-constexpr Duration doubtful_silence = 2 * Link::pulse_interval + 100ms;
+constexpr TimeLimit doubtful_silence = 2 * Link::pulse_interval + 100ms;
 /// TCP's own repeats can miss every lull between harmless cuts, so dials overlap.
-constexpr Duration dial_interval = 200ms;
+constexpr TimeLimit dial_interval = at_most(200ms);
 constexpr Duration dial_patience = 2s;
 
 }  // namespace

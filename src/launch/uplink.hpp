@@ -6,6 +6,7 @@
 #include <list>
 #include <thread>
 
+#include "base/error_deadline.hpp"
 #include "launch/link.hpp"
 #include "os/handshake.hpp"
 
@@ -13,7 +14,7 @@ namespace orrery::launch {
 
 class Uplink {
  public:
-  static constexpr Duration redial_pause = 100ms;
+  static constexpr TimeLimit redial_pause = at_most(100ms);
 
   /// It names the link, at random.
   static wire::Greeting first_greeting();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/error_deadline.hpp"
 #include "base/secret.hpp"
 #include "rank/api/errors.hpp"
 #include "rank/api/machine_pace.hpp"
@@ -18,8 +19,10 @@ constexpr Duration pause_without_memory = 10ms;
 constexpr Duration longest_counted_pause = 1s;
 /// How long a process that leaves waits for its last messages to be delivered.
 constexpr Duration parting_time = 500ms;
+/// Each of a generation's phases may have to wait out a longer error deadline.
+constexpr TimeLimit further_patience = 4 * (at_least(5s) - 5s);
 /// How long rounds are put off for want of memory. The program may be waiting for one.
-constexpr Duration patience_without_memory = 3s;
+constexpr TimeLimit patience_without_memory = in_proportion(3s);
 
 /// Whether there is enough for any round but those of a large team's recovery.
 bool heap_has_room() {
@@ -53,7 +56,7 @@ Environment environment_for(JobHost& host, const TeamPlan& plan) {
                     // Even with no bytes to keep, some must outlive a loss and know the step.
                     static_cast<std::uint32_t>(plan.copies > 0 ? plan.copies : TeamPlan().copies),
                     storage_for(plan)},
-          .patience = std::min<Duration>(plan.patience, Duration::max() / 2),
+          .patience = std::min<Duration>(plan.patience, Duration::max() / 2) + further_patience,
           .view = View::founding(std::move(machines))};
 }
 

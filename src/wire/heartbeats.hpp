@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/error_deadline.hpp"
 #include "wire/frames.hpp"
 
 namespace orrery::wire {
@@ -118,7 +119,7 @@ inline constexpr std::size_t heartbeat_limit =
 
 /// An entry of a liveness table is the time since that machine last answered anybody, in these
 /// units.
-inline constexpr Duration liveness_unit = 20ms;
+inline constexpr TimeLimit liveness_unit = at_most(20ms);
 inline constexpr std::uint8_t unknown_liveness = UINT8_MAX;
 inline constexpr std::size_t liveness_per_heartbeat = heartbeat_limit - sizeof(Heartbeat);
 

@@ -14,6 +14,13 @@
 
 namespace orrery::wire {
 
+/// The ages that the error deadline is counted from have 16 bits. Their unit is a millisecond, and
+/// more under a longer deadline.
+inline constexpr TimeLimit age_unit = at_least(1ms);
+inline std::uint16_t in_age_units(Duration age) {
+  return static_cast<std::uint16_t>(std::min<Duration::rep>(age / age_unit, UINT16_MAX));
+}
+
 static_assert(std::endian::native == std::endian::little,
               "structures travel as they lie in memory");
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/shared_settings.hpp"
+
 namespace orrery {
 namespace {
 
@@ -33,6 +35,35 @@ TEST(Settings, ABadVariableIsNamedWithWhatItAccepts) {
   ASSERT_FALSE(settings);
   EXPECT_THAT(settings.error(), testing::HasSubstr("ORRERY_PROTOCOL=carrier-pigeon"));
   EXPECT_THAT(settings.error(), testing::HasSubstr("pipeline"));
+}
+
+TEST(Settings, TheErrorDeadlineIsInWholeSecondsFromOneToAnHour) {
+  const auto& setting =
+      *std::ranges::find(setting_descriptions(), "error_deadline", &SettingDescription::name);
+  Settings settings;
+  for (const char* text : {"", "0", "3601", "1.5", "1K", "-5", "5s"})
+    EXPECT_FALSE(setting.parse(settings, text)) << text;
+  for (const char* text : {"1", "1024", "3600"}) {
+    EXPECT_TRUE(setting.parse(settings, text)) << text;
+    EXPECT_EQ(setting.print(settings), text);
+  }
+}
+
+TEST(Settings, TheHarmlessSilenceIsTwoFifthsOfTheErrorDeadline) {
+  for (const int seconds : {1, 5, 15, 3600}) {
+    EXPECT_EQ(error_deadline.under(seconds), seconds * 1s);
+    EXPECT_EQ(harmless_silence.under(seconds), seconds * 400ms);
+    EXPECT_EQ(at_most(5s).under(seconds), std::min(seconds, 5) * 1s);
+    EXPECT_EQ(at_least(5s).under(seconds), std::max(seconds, 5) * 1s);
+  }
+}
+
+TEST(Settings, MachinesMustAgreeOnTheErrorDeadline) {
+  const auto equal = require_equal(SharedSettings::of({.error_deadline = 15}), "here",
+                                   SharedSettings::of({}), "there");
+  ASSERT_FALSE(equal);
+  EXPECT_THAT(equal.error(),
+              testing::HasSubstr("ORRERY_ERROR_DEADLINE is '15' here but '5' there"));
 }
 
 }  // namespace

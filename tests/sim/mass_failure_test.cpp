@@ -52,7 +52,7 @@ TEST(MassFailure, NorDoesAHarmlessCut) {
 /// A link's lease needs its own machine's pongs, so here the limit grows with the links.
 TEST(MassFailure, AJobWithALinkBetweenEveryTwoMachinesSendsAFewDatagramsForEach) {
   constexpr std::size_t linked_machines = 150;
-  for (const Duration length : {harmless_silence, Duration{8s}}) {
+  for (const Duration length : {harmless_silence.get(), Duration{8s}}) {
     const MassFailureResult result = run_mass_failure(
         {.machines = linked_machines, .one_in = 2, .length = length, .linked = true});
     EXPECT_TRUE(result.holds());

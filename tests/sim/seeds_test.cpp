@@ -16,10 +16,11 @@ constexpr std::uint64_t large_seeds = 3;
 void expect_promises_kept(const TrialPlan& plan) {
   EXPECT_EQ(run_trial(plan).violation, "")
       << "replay with: simulate --verbose --seed " << plan.seed << " --machines " << plan.machines
-      << (plan.stops ? " --stops" : "") << (plan.flaps ? " --flaps" : "")
-      << (plan.leavers ? " --leavers" : "") << (plan.piles ? " --piles" : "")
-      << (plan.addresses ? " --addresses" : "") << (plan.pairs ? " --pairs" : "")
-      << (plan.direct ? " --direct" : "") << (plan.suspensions ? " --suspensions" : "");
+      << " --error-deadline " << plan.error_deadline << (plan.stops ? " --stops" : "")
+      << (plan.flaps ? " --flaps" : "") << (plan.leavers ? " --leavers" : "")
+      << (plan.piles ? " --piles" : "") << (plan.addresses ? " --addresses" : "")
+      << (plan.pairs ? " --pairs" : "") << (plan.direct ? " --direct" : "")
+      << (plan.suspensions ? " --suspensions" : "");
 }
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
@@ -46,6 +47,19 @@ TEST(Simulation, OutagesInQuickSuccessionKeepThePromises) {
 TEST(Simulation, SuspensionsKeepThePromises) {
   for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
     expect_promises_kept({.seed = seed, .suspensions = true});
+  }
+}
+
+TEST(Simulation, TheShortestErrorDeadlineKeepsThePromises) {
+  for (std::uint64_t seed = 0; seed < seeds_per_batch / 4; ++seed) {
+    expect_promises_kept(
+        {.seed = seed, .stops = seed % 4 == 1, .flaps = seed % 4 == 2, .error_deadline = 1});
+  }
+}
+
+TEST(Simulation, TheLongestErrorDeadlineKeepsThePromises) {
+  for (std::uint64_t seed = 0; seed < large_seeds; ++seed) {
+    expect_promises_kept({.seed = seed, .machines = 3, .error_deadline = 3600});
   }
 }
 

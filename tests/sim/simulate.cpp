@@ -14,6 +14,8 @@ int main(int count, char** arguments) {
   app.add_option("--seed", plan.seed, "the first seed");
   app.add_option("--seeds", seeds, "how many seeds to run");
   app.add_option("--machines", plan.machines, "the job's size, or 0 to let each seed pick one");
+  app.add_option("--error-deadline", plan.error_deadline, "in seconds; faults grow with it")
+      ->check(CLI::Range(TimeLimit::least_seconds, TimeLimit::most_seconds));
   app.add_flag("--stops", plan.stops, "favour long stops that a cut follows");
   app.add_flag("--flaps", plan.flaps, "favour harmless outages in quick succession");
   app.add_flag("--leavers", plan.leavers, "favour ranks that leave, fail and are restarted");

@@ -6,7 +6,7 @@
 namespace orrery::agent {
 namespace {
 
-constexpr std::uint64_t ticks_per_reading = 1s / core::tick_interval;
+constexpr std::uint64_t ticks_per_reading = 1s / core::tick_interval.usual();
 /// A rank that has neither run nor waited for this long is a spare, or hangs.
 constexpr Duration longest_rest = 3s;
 /// With less unacknowledged than this, a control stream is not limited by its link's rate.

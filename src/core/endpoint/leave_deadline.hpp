@@ -35,10 +35,10 @@ class LeaveDeadline {
   [[nodiscard]] bool has_passed(Instant now) const { return limited_ && now >= end_; }
 
  private:
-  static constexpr Duration time_limit = timing::leave_time_limit;
+  static constexpr TimeLimit time_limit = timing::leave_time_limit;
   /// A flush may have used up all the time. Machines that are well answer within this.
-  static constexpr Duration least_wait = 200ms;
-  static constexpr Duration last_stretch = 1s;
+  static constexpr TimeLimit least_wait = at_most(200ms);
+  static constexpr TimeLimit last_stretch = at_most(1s);
 
   Instant answers_due_ = Instant::max();
   Instant end_ = Instant::max();

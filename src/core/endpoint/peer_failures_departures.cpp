@@ -8,7 +8,7 @@ using wire::MemberState;
 
 /// The news can overtake a leaver's messages. After this long, its machine has either opened a link
 /// for them or given this one up.
-constexpr std::size_t ticks_until_belief = 6s / tick_interval;
+constexpr TimeLimit time_until_belief = error_deadline + at_most(1s);
 constexpr std::size_t gaps_filled_at_once = 1024;
 
 /// Its own agent has never spoken for it here, so this machine holds nothing of it.
@@ -28,7 +28,7 @@ void PeerFailures::tick() {
   if (!directory_.is_large_job()) return;
   ++ticks_;
   for (Machine* machine : directory_.met()) {
-    if ((ticks_ + machine->id.value) % ticks_until_belief != 0) continue;
+    if ((ticks_ + machine->id.value) % (time_until_belief / tick_interval) != 0) continue;
     const SlotRuns<std::uint16_t> tenures = machine->departures.take_aged_tenures();
     if (machine->link.state == LinkState::dormant && !directory_.is_self(*machine))
       catch_up_with(*machine, tenures);

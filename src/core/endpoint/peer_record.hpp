@@ -19,7 +19,7 @@ struct Quarantine {
   /// A leaver's successor comes without a loss, and the loss of a peer that is in no group fails no
   /// operation. So nothing has made the application look at its events. One that does so anyway
   /// gets this long, and then sees no wildcard fail.
-  static constexpr std::uint32_t ticks_to_acknowledge = 3s / tick_interval;
+  static constexpr std::uint32_t ticks_to_acknowledge = 3s / tick_interval.usual();
 
   Cause cause{};
   /// The last that the application was in good standing with, as it would be in slot 0.

@@ -8,7 +8,7 @@ namespace {
 
 /// Machines without a lease on this one take one at each multiple of this. If they began only when
 /// the rank is given up, or this machine is missed, they would report the loss too late.
-constexpr Duration forewarning = 1100ms;
+constexpr TimeLimit forewarning = at_most(1100ms);
 
 FailureList::Entry failure_of(const SlotState& seat, MemberState state, Instant silent_since) {
   const wire::MemberFrame& member = seat.member;
@@ -268,7 +268,8 @@ void RankLifecycle::tick(Duration gap) {
 
 void RankLifecycle::leave(Endpoint& endpoint, const wire::LeaveCommand& command) {
   endpoint.leave_request = command.request;
-  endpoint.leave_deadline = {command.flush_ms * 1ms, environment_.inputs_since(), environment_.now};
+  endpoint.leave_deadline = {command.flush_ms * wire::age_unit, environment_.inputs_since(),
+                             environment_.now};
   if (command.flush_failed != 0) endpoint.leave_deadline.note_failure();
   for (const Machine* machine : directory_.met()) {
     if (machine->link.state == LinkState::lost && endpoint.message_holders.contains(machine->id))

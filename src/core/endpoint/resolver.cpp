@@ -3,9 +3,9 @@
 namespace orrery::core {
 namespace {
 
-constexpr Duration patience = timing::patience_with_address;
+constexpr TimeLimit patience = timing::patience_with_address;
 /// After that, a start is still pinged, since one of another job may not know this machine.
-constexpr std::size_t ticks_between_late_pings = 1s / tick_interval;
+constexpr std::size_t ticks_between_late_pings = 1s / tick_interval.usual();
 
 wire::RequestId request_of(const Resolver::Held& held) {
   return std::visit([](const auto& command) { return command.request; }, held.command);

@@ -9,7 +9,7 @@ constexpr std::size_t names_in_a_sweep = 4096;
 constexpr std::size_t least_vacancies = 1024;
 constexpr Duration sweep_interval = 1s;
 /// Until then, a leaver's address still gives `peer_left`.
-constexpr Duration least_absence = 30s;
+constexpr TimeLimit least_absence = at_least(30s);
 constexpr std::size_t least_leavers_to_forget = 64;
 
 /// What such an endpoint is in the midst of may name any peer.

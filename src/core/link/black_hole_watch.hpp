@@ -24,16 +24,16 @@ namespace orrery::core {
 class BlackHoleWatch {
  public:
   /// This much evidence outlasts a harmless fault of 2 s.
-  static constexpr Duration limit = timing::lasting_path_fault;
+  static constexpr TimeLimit limit = timing::lasting_path_fault;
   /// Where heartbeats are lost too, less has to do, once large packets have been stuck for so long.
-  static constexpr Duration least_evidence = 500ms;
-  static constexpr Duration longest_wait = timing::longest_path_fault;
-  static constexpr Duration longest_gap = 300ms;
+  static constexpr TimeLimit least_evidence = at_most(500ms);
+  static constexpr TimeLimit longest_wait = timing::longest_path_fault;
+  static constexpr TimeLimit longest_gap = at_most(300ms);
 
   /// For how long the present connections, which need not be new, have delivered nothing.
-  void note_stall(Duration length) { stall_ = std::min(length, longest_head_start); }
+  void note_stall(Duration length) { stall_ = std::min<Duration>(length, longest_head_start); }
   void connected() {
-    time_to_get_stuck_ = 1s;
+    time_to_get_stuck_ = at_most(1s);
     head_start_ = stall_;
     witness_ = {};
   }
@@ -61,9 +61,9 @@ class BlackHoleWatch {
   }
 
  private:
-  static constexpr Duration longest_head_start = timing::harmless_silence;
+  static constexpr TimeLimit longest_head_start = timing::harmless_silence;
   /// Both ends may replace a stuck connection, one after the other, and each has its second.
-  static constexpr Duration time_to_forget = 2s;
+  static constexpr TimeLimit time_to_forget = at_most(2s);
 
   /// The pongs since the present connection got stuck.
   struct Witness {

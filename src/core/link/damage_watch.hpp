@@ -16,14 +16,14 @@ namespace orrery::core {
 class DamageWatch {
  public:
   /// Damage that has lasted so long is no harmless fault of 2 s.
-  static constexpr Duration limit = timing::lasting_path_fault;
+  static constexpr TimeLimit limit = timing::lasting_path_fault;
   /// Thousands of connections a second would use up ports, and fill the queues of listeners.
   static constexpr int prompt_tries = 16;
 
   /// `progress` is any count that rises when something of the kind that is damaged gets through.
   void note(Instant now, std::uint64_t progress, Duration round_trip) {
     // A try takes about six round trips.
-    if (progress != progress_ || now - last_ > 1s + 8 * round_trip) {
+    if (progress != progress_ || now - last_ > at_most(1s) + 8 * round_trip) {
       first_ = now;
       tries_ = 0;
     }

@@ -17,7 +17,7 @@ namespace orrery::core {
 class Knocks {
  public:
   /// Knocking begins at this age of a stall, and again when the last answer is as old.
-  static constexpr Duration interval = 1s;
+  static constexpr TimeLimit interval = at_most(1s);
 
   void note_answer(Instant knocked_at) { answered_for_ = std::max(answered_for_, knocked_at); }
   /// A knock or a dial of the other end has arrived.

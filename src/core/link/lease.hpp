@@ -12,15 +12,15 @@ namespace orrery::core {
 /// cut in either direction, and nothing that waited in a socket during a pause can prolong it.
 class Lease {
  public:
-  static constexpr Duration renewal_interval = timing::renewal_interval;
-  static constexpr Duration retry_interval = 100ms;
-  static constexpr Duration brisk_interval = 150ms;
-  static constexpr Duration patient_interval = 400ms;
-  static constexpr Duration suspicion_age = timing::suspicion_age;
+  static constexpr TimeLimit renewal_interval = timing::renewal_interval;
+  static constexpr TimeLimit retry_interval = at_most(100ms);
+  static constexpr TimeLimit brisk_interval = at_most(150ms);
+  static constexpr TimeLimit patient_interval = at_most(400ms);
+  static constexpr TimeLimit suspicion_age = timing::suspicion_age;
   static constexpr std::uint32_t suspicion_count = 4;
   static constexpr std::uint32_t early_tries = 6;
   /// A prolonged lease still ends no later than one that the news has started.
-  static constexpr Duration prolongation = renewal_interval;
+  static constexpr TimeLimit prolongation = renewal_interval;
 
   /// A new lease starts out due for renewal, or older if it is wanted `since` an earlier time.
   void start(Instant now, Instant since = Instant::max()) {
@@ -46,7 +46,7 @@ class Lease {
   /// so, the lease must end within the deadline of that stop. It still outlasts a harmless silence,
   /// since an endpoint that is silent for more than 2.2 s is listed as a Failure instead.
   void confirm(Instant pinged_at, Duration rank_silence = {}) {
-    const Duration doubt = std::max(rank_silence - timing::silence_afforded, Duration{});
+    const Duration doubt = std::max<Duration>(rank_silence - timing::silence_afforded, Duration{});
     answered_at_ = std::max(answered_at_, pinged_at);
     confirmed_at_ = std::max(confirmed_at_, pinged_at - doubt);
     unanswered_ = 0;

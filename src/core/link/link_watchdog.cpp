@@ -7,27 +7,28 @@ namespace orrery::core {
 namespace {
 
 /// A machine that answers datagrams, but that no stream gets through to, is given up after this.
-constexpr Duration stall_limit = timing::last_resort;
+constexpr TimeLimit stall_limit = timing::last_resort;
 /// Where this machine's own pause makes up the rest of that, the stream still gets this long.
-constexpr Duration least_stall = 300ms;
+constexpr TimeLimit least_stall = at_most(300ms);
 /// The network answers a dial within a round trip, however busy the agent there is.
-constexpr Duration dial_patience = 100ms;
+constexpr TimeLimit dial_patience = at_most(100ms);
 constexpr std::uint32_t ticks_before_trim = 40;
 /// On a longer link, a harmless cut needs all the time that a stall may last.
-constexpr Duration longest_trip_for_rare_probes = 100ms;
+constexpr TimeLimit longest_trip_for_rare_probes = at_most(100ms);
 /// On a shorter link, several sets of lanes can be tried within the deadline.
-constexpr Duration shortest_trip_for_padding = 40ms;
+constexpr TimeLimit shortest_trip_for_padding = at_most(40ms);
 /// So much takes a packet of full size, also with jumbo frames.
 constexpr std::size_t padding_bytes = 9000;
 /// A lane gets at most this, and four round trips, to mend a loss by itself.
-constexpr Duration stuck_before_padding = 250ms;
+constexpr TimeLimit stuck_before_padding = at_most(250ms);
 /// On a shorter link, a pong and a new connection fit into any lull between two cuts.
-constexpr Duration shortest_trip_to_knock_in_silence = 30ms;
+constexpr TimeLimit shortest_trip_to_knock_in_silence = at_most(30ms);
 
 /// True at one tick of a lane's stall, before the other end would replace the lane.
 bool calls_for_padding(const Machine& machine, Duration stuck_for, Duration elapsed) {
   const Duration round_trip = machine.lease.round_trip();
-  const Duration patience = std::clamp<Duration>(1s - 3 * round_trip, 1ms, stuck_before_padding);
+  const Duration patience =
+      std::clamp<Duration>(at_most(1s) - 3 * round_trip, 1ms, stuck_before_padding);
   return round_trip >= shortest_trip_for_padding && stuck_for >= patience &&
          stuck_for - elapsed < patience;
 }
@@ -80,7 +81,7 @@ Duration patience_after_progress(const Machine& machine, Instant now) {
   const bool is_in_doubt =
       link.stall.had_silence && link.is_timed() && now - link.connected_at > link.stall.length;
   if (!is_in_doubt) return Stall::first_redial;
-  return std::min<Duration>(100ms + 2 * machine.lease.round_trip(), Stall::first_redial);
+  return std::min<Duration>(at_most(100ms) + 2 * machine.lease.round_trip(), Stall::first_redial);
 }
 
 /// The stream has gone on backing off in this machine's pause, so the redial can't wait as long
@@ -155,7 +156,7 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
                              {.address = machine.agent_id.address,
                               .greeting = links_.greeting_for(machine, wire::Purpose::knock),
                               .at = now,
-                              .patience = 300ms + 3 * usual_wait / 2});
+                              .patience = at_most(300ms) + 3 * usual_wait / 2});
 }
 
 /// Errors may be waiting for a roster that has changed. And a path that passes nothing but knocks
@@ -197,7 +198,8 @@ void LinkWatchdog::watch_lanes(Machine& machine, Duration elapsed) {
   const Duration stuck_for = environment_.network.time_stuck_lanes(machine.id, elapsed);
   machine.link.black_hole.note_stall(std::max(stuck_for, machine.link.stall.length));
   if (calls_for_padding(machine, stuck_for, elapsed)) {
-    pad_stream(machine.link, stuck_for + std::min<Duration>(5 * machine.lease.round_trip(), 2s));
+    pad_stream(machine.link,
+               stuck_for + std::min<Duration>(5 * machine.lease.round_trip(), at_most(2s)));
     links_.list(machine);
   }
   if (has_long_link(machine) &&
@@ -297,7 +299,7 @@ void LinkWatchdog::watch_progress(Machine& machine, Duration elapsed, Duration m
   if (machine.lease.suspect(environment_.now)) {
     Duration& next = link.stall.next_redial;
     const bool is_brought_forward = next > 0ns && next < Stall::first_redial;
-    if (dialling || !is_brought_forward) next = dialling ? 0ns : Stall::first_redial;
+    if (dialling || !is_brought_forward) next = dialling ? 0ns : Stall::first_redial.get();
     link.stall.note_silence();
   }
   if (has_stalled_too_long(machine, directory_, environment_) && !is_excused_by_knocks(machine)) {

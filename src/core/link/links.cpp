@@ -13,7 +13,7 @@ constexpr std::size_t ticks_for_all_turns = 32;
 /// In a job that ends all at once, nobody is left in its last barrier by then.
 constexpr std::size_t ticks_before_turns = 30;
 /// On a longer link, a new connection may not fit into the lull between two harmless cuts.
-constexpr Duration longest_trip_for_early_redials = 50ms;
+constexpr TimeLimit longest_trip_for_early_redials = at_most(50ms);
 
 }  // namespace
 
@@ -74,7 +74,7 @@ void Links::note_lane_damage(Machine& machine) const {
 
 void Links::replace_stuck_lanes(Machine& machine) {
   Stall& stall = machine.link.stall;
-  stall.length = std::max({stall.length, Stall::first_redial, machine.time_to_mend()});
+  stall.length = std::max<Duration>({stall.length, Stall::first_redial, machine.time_to_mend()});
   stall.put_off_redial();
   reconnect(machine);
 }

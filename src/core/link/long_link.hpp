@@ -6,10 +6,12 @@
 
 #include "core/membership/machine.hpp"
 
+#include "base/error_deadline.hpp"
+
 namespace orrery::core {
 
 inline bool has_long_link(const Machine& machine) {
-  return machine.lease.round_trip() >= 280ms;
+  return machine.lease.round_trip() >= at_most(280ms);
 }
 
 }  // namespace orrery::core

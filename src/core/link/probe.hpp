@@ -9,16 +9,16 @@
 #include <optional>
 #include <utility>
 
-#include "base/time.hpp"
+#include "base/error_deadline.hpp"
 
 namespace orrery::core {
 
 class Probe {
  public:
   /// This and the longest stall together are within the deadline.
-  static constexpr Duration interval = 300ms;
+  static constexpr TimeLimit interval = at_most(300ms);
   /// For an agent with many links. The stall that may follow is shorter by the difference.
-  static constexpr Duration long_interval = 1200ms;
+  static constexpr TimeLimit long_interval = at_most(1200ms);
 
   /// For each tick. After every `period` in which nothing has come, gives how overdue a probe is.
   std::optional<Duration> falls_due(std::uint64_t received, Duration gap, Duration period) {

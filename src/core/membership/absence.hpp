@@ -1,6 +1,7 @@
 // An endpoint that has been away loses every peer, though the others have lost only that endpoint.
 #pragma once
 
+#include "base/error_deadline.hpp"
 #include "core/environment.hpp"
 #include "core/membership/directory.hpp"
 
@@ -38,7 +39,7 @@ inline Instant last_moment_to_answer(const Machine& machine, const AgentClock& c
 /// one.
 inline bool has_time_to_answer(const Machine& machine, const Directory& directory,
                                const Environment& environment) {
-  constexpr Duration time_to_answer = 200ms;
+  constexpr TimeLimit time_to_answer = at_most(200ms);
   const AgentClock& clock = environment.clock;
   return was_borderline_pause(clock) && !machine.lease.expired(clock.paused_at()) &&
          environment.now < last_moment_to_answer(machine, clock) &&
@@ -52,7 +53,7 @@ inline bool has_time_to_answer(const Machine& machine, const Directory& director
 inline bool comes_of_own_absence(Cause loss, const Machine& machine,
                                  const Environment& environment) {
   // By then, those who have given this machine up have said so.
-  constexpr Duration aftermath = 1s;
+  constexpr TimeLimit aftermath = at_most(1s);
   const AgentClock& clock = environment.clock;
   const bool has_just_woken = clock.woke_at() - clock.paused_at() > timing::harmless_silence &&
                               environment.now - clock.woke_at() < aftermath;

@@ -7,7 +7,7 @@ namespace {
 
 /// Each may cost a few descriptors for a moment. Neighbours come first, and all of them fit.
 constexpr std::size_t most_witnesses = 32;
-constexpr Duration asking_interval = 30ms;
+constexpr TimeLimit asking_interval = at_most(30ms);
 /// Further datagrams are dropped, as a full socket would drop them.
 constexpr std::size_t most_held = 4096;
 

@@ -15,7 +15,7 @@ constexpr std::size_t ticks_between_turns = 4;
 /// When all machines end at once, each is sent this many datagrams in a tick, which a socket holds.
 constexpr std::size_t told_in_a_tick = 128;
 /// A job that ends all at once is over by then, and has no use for the news.
-constexpr std::size_t quiet_ticks_after_finish = 750ms / tick_interval;
+constexpr std::size_t quiet_ticks_after_finish = 750ms / tick_interval.usual();
 
 std::vector<wire::Notice> notices_of(const Departures& departures, const wire::AgentId& subject,
                                      std::size_t runs) {

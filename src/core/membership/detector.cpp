@@ -10,16 +10,16 @@ namespace orrery::core {
 namespace {
 
 /// A suspicion begins a second into a lease, so it takes two more repeats to last that long.
-constexpr Duration news_after_loss = 2 * timing::news_interval;
+constexpr TimeLimit news_after_loss = 2 * timing::news_interval;
 constexpr std::size_t introducers = 3;
 /// Optional pings are answered at this rate, after a burst.
 constexpr std::size_t optional_pongs_in_a_tick = 32;
 constexpr std::size_t burst_of_optional_pongs = 512;
 /// Of more lost machines than this, only so many are asked after in each `news_interval`.
 constexpr std::size_t lost_machines_asked_after = 32;
-constexpr Duration lost_retry_interval = 250ms;
-constexpr Duration restart_retry_interval = 1s;
-constexpr std::size_t ticks_in_a_second = 1s / tick_interval;
+constexpr TimeLimit lost_retry_interval = at_most(250ms);
+constexpr TimeLimit restart_retry_interval = at_most(1s);
+constexpr std::size_t ticks_in_a_second = 1s / tick_interval.usual();
 /// On an idle link.
 constexpr std::size_t seconds_between_round_trips = 16;
 
@@ -274,7 +274,7 @@ void Detector::confirm(Machine& machine, Instant pinged_at, const wire::Heartbea
   // A prompt pong after an unanswered ping shows a cut that has ended, and not a slow host.
   const bool prompt = environment_.now - pinged_at < Lease::retry_interval;
   if (prompt && machine.lease.ignored()) note_lull(machine.link);
-  const Duration silence = pong.silence_ms * 1ms;
+  const Duration silence = pong.silence_ms * wire::age_unit;
   machine.lease.confirm(pinged_at, silence);
   machine.has_silent_member = silence >= timing::notable_silence || has_overdue_member(machine);
   const bool is_in_tables = liveness_gossip_.note_pong(machine, pong, pinged_at);
@@ -485,7 +485,7 @@ void Detector::watch(Machine& machine) {
     }
   }
   const bool watcher = machine.neighbour || machine.link.is_in_use();
-  const Duration retry = lost ? lost_retry_interval : machine.lease.retry_after(now, watcher);
+  const Duration retry = lost ? lost_retry_interval.get() : machine.lease.retry_after(now, watcher);
   const bool has_turn = lost && !machine.neighbour
                             ? machine.lease.due(now) && reunion_turns_.has_turn(machine.id)
                             : machine.lease.wants_ping(now, retry);

@@ -5,7 +5,7 @@ namespace {
 
 /// A failed endpoint is evicted this long after its last sign of life. Its own agent, which takes
 /// up to 4.25 s, has had its say by then, unless the control stream is held up.
-constexpr Duration eviction_age = timing::last_resort;
+constexpr TimeLimit eviction_age = timing::last_resort;
 
 /// A successor's transfers don't count. They have only just failed, and their answers are to come.
 bool is_waited_for(const Machine& machine, const wire::Failure& failure, const Starts& awaited) {
@@ -29,7 +29,7 @@ bool is_over(const Machine& machine, const wire::Failure& failure) {
 
 /// A new connection gets the time to end a stall. Or else each would be dropped for the same death.
 bool calls_for_evictions(const Machine& machine, Instant now) {
-  constexpr Duration time_to_catch_up = 300ms;
+  constexpr TimeLimit time_to_catch_up = at_most(300ms);
   const Link& link = machine.link;
   const bool is_new =
       link.connection == ConnectionState::up && now - link.connected_at < time_to_catch_up;

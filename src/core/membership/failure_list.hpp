@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/error_deadline.hpp"
 #include "core/membership/rank_liveness.hpp"
 #include "wire/heartbeats.hpp"
 
@@ -34,10 +35,10 @@ class FailureList {
     ++next_part_;
     while (const auto failure = take<wire::Failure>(failures)) {
       if (arriving_.size() == entry_limit) break;
-      arriving_.push_back({*failure, pinged_at - failure->age_ms * 1ms});
+      arriving_.push_back({*failure, pinged_at - failure->age_ms * wire::age_unit});
     }
     if (reply.more_parts != 0) return false;
-    if (reply.silence_ms * 1ms >= RankLiveness::overdue_silence) keep_overdue();
+    if (reply.silence_ms * wire::age_unit >= RankLiveness::overdue_silence) keep_overdue();
     if (!was_overtaken(now)) entries_ = std::move(arriving_);
     arriving_ = {};
     return true;
@@ -50,7 +51,7 @@ class FailureList {
   /// Enough for every slot to have failed twice. Entries past it are dropped.
   static constexpr std::size_t entry_limit = 2 * wire::slot_limit;
   /// A machine lists a stop or death for longer than this.
-  static constexpr Duration surely_listed = timing::error_deadline;
+  static constexpr TimeLimit surely_listed = timing::error_deadline;
 
   /// A machine that wakes answers the pings that have waited in any order, and the network may
   /// reorder its replies. So the reply to a later ping can be from before a failure that is known

@@ -6,7 +6,7 @@ namespace orrery::core {
 namespace {
 
 /// The first news goes at once. What follows it gathers, so that many notices share a datagram.
-constexpr Duration notice_interval = 40ms;
+constexpr TimeLimit notice_interval = at_most(40ms);
 /// Each time, a machine is sent one datagram of notices for so many machines of a large job. That
 /// passes on two notices about every machine before they are repeated.
 constexpr std::size_t machines_per_datagram_of_notices = 200;
@@ -24,7 +24,7 @@ constexpr std::size_t optional_pings_when_behind = 4;
 constexpr std::size_t essential_pings_in_a_tick = 16;
 constexpr std::size_t burst_of_essential_pings = few_machines;
 constexpr std::size_t ticks_for_a_round = 8;
-static_assert(2 * ticks_for_a_round * tick_interval < timing::time_to_renew,
+static_assert(is_shorter(2 * ticks_for_a_round * tick_interval, timing::time_to_renew),
               "after a harmless cut, each lease has two turns, or one if the agent is behind");
 
 std::size_t notices_in_a_turn(const Directory& directory) {
@@ -33,10 +33,6 @@ std::size_t notices_in_a_turn(const Directory& directory) {
                                     ? 1 + directory.job_size() / machines_per_datagram_of_notices
                                     : few_machines;
   return datagrams * wire::notices_per_heartbeat;
-}
-
-std::uint16_t in_milliseconds(Duration age) {
-  return static_cast<std::uint16_t>(std::min<Duration::rep>(age / 1ms, UINT16_MAX));
 }
 
 }  // namespace
@@ -102,14 +98,14 @@ void HeartbeatWriter::send_pong(const wire::NetworkAddress& address, wire::Heart
                                 std::span<const wire::Notice> notices) {
   const Instant now = environment_.now;
   pong.roster_changed = tidings.roster_changed;
-  pong.silence_ms = in_milliseconds(rank_silence());
+  pong.silence_ms = wire::in_age_units(rank_silence());
   std::span rest{std::as_const(tidings.failures)};
   do {
     std::array<wire::Failure, wire::failures_per_heartbeat> part;
     pong.failures = static_cast<std::uint8_t>(std::min(rest.size(), part.size()));
     for (std::size_t index = 0; index < pong.failures; ++index) {
       part[index] = rest[index].failure;
-      part[index].age_ms = in_milliseconds(now - rest[index].silent_since);
+      part[index].age_ms = wire::in_age_units(now - rest[index].silent_since);
     }
     rest = rest.subspan(pong.failures);
     pong.more_parts = !rest.empty();

@@ -4,7 +4,7 @@ namespace orrery::core {
 namespace {
 
 /// Several tries fit into a lease, so that a few lost datagrams cause no loss of a machine.
-constexpr Duration advertising_interval = 250ms;
+constexpr TimeLimit advertising_interval = at_most(250ms);
 
 /// Ties a refusal to the start that it was meant for, since the next may have the same address.
 std::uint32_t refusal_mark(const wire::AgentId& refused) {

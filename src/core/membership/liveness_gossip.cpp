@@ -4,18 +4,18 @@ namespace orrery::core {
 namespace {
 
 /// Gossip goes on for this long after any agent last needed it.
-constexpr Duration gossip_duration = 4s;
+constexpr TimeLimit gossip_duration = at_most(4s);
 /// A machine whose entry is this old gets a lease, which is then due for renewal.
-constexpr Duration old_entry_age = timing::travel_allowance + Lease::renewal_interval;
+constexpr TimeLimit old_entry_age = timing::travel_allowance + Lease::renewal_interval;
 /// Gossip goes on beside the floods for this long.
-constexpr Duration overlap = 1500ms;
+constexpr TimeLimit overlap = at_most(1500ms);
 /// After gossip begins, the table gets this long to fill before its gaps are pinged.
-constexpr Duration time_to_fill = 700ms;
+constexpr TimeLimit time_to_fill = at_most(700ms);
 
-static_assert(overlap > old_entry_age,
+static_assert(is_shorter(old_entry_age, overlap),
               "a machine that fails before the floods resume gets a lease");
 
-constexpr Duration pull_interval = tick_interval / 2;
+constexpr TimeLimit pull_interval = tick_interval / 2;
 /// A tick that is late makes up for no more than this.
 constexpr Duration::rep most_pulls_in_a_tick = 6;
 /// Partners are drawn by lot, so an agent is seldom asked more often than this in a tick.
@@ -43,7 +43,7 @@ LivenessGossip::LivenessGossip(Environment& environment, Directory& directory,
 
 void LivenessGossip::start(Instant since) {
   Duration& until = heartbeat_writer_.tidings.gossip_until;
-  until = std::max(until, heartbeat_writer_.job_age() + gossip_duration);
+  until = std::max<Duration>(until, heartbeat_writer_.job_age() + gossip_duration);
   const bool was_on = is_on_;
   turn_on();
   // An agent that was gossiping already has missed nothing that its entries don't show.
@@ -73,7 +73,7 @@ bool LivenessGossip::receive(const wire::Heartbeat& heartbeat, ByteView rest) {
   const Duration job_age = heartbeat_writer_.job_age();
   if (heartbeat.gossip_until > job_age) {
     Duration& until = heartbeat_writer_.tidings.gossip_until;
-    until = std::max(until, std::min(heartbeat.gossip_until, job_age + gossip_duration));
+    until = std::max(until, std::min<Duration>(heartbeat.gossip_until, job_age + gossip_duration));
     turn_on();
   }
   if (heartbeat.gossip == wire::GossipKind::request) answer(heartbeat);
@@ -114,7 +114,7 @@ void LivenessGossip::merge(const wire::Heartbeat& part, ByteView ages) {
     const auto age = std::to_integer<std::uint8_t>(ages[index]);
     if (age == wire::unknown_liveness) continue;
     Duration& entry = answered_at_[first + index];
-    entry = std::max(entry, std::min(part.job_age - age * wire::liveness_unit, asked_at));
+    entry = std::max(entry, std::min<Duration>(part.job_age - age * wire::liveness_unit, asked_at));
   }
 }
 
@@ -127,7 +127,8 @@ bool LivenessGossip::note_pong(const Machine& machine, const wire::Heartbeat& po
     return false;
   }
   const Duration asked_at = heartbeat_writer_.job_age() - (environment_.now - pinged_at);
-  enter(machine.id, std::min(std::max(pong.job_age, 0ns), asked_at), pong.silence_ms * 1ms);
+  enter(machine.id, std::min(std::max(pong.job_age, 0ns), asked_at),
+        pong.silence_ms * wire::age_unit);
   return true;
 }
 
@@ -139,7 +140,8 @@ bool LivenessGossip::vouches_for_self() const {
 
 void LivenessGossip::enter(wire::MachineId id, Duration job_age, Duration rank_silence) {
   Duration& entry = answered_at_[id.value];
-  entry = std::max(entry, job_age - std::max(rank_silence - timing::notable_silence, 0ns));
+  entry =
+      std::max(entry, job_age - std::max<Duration>(rank_silence - timing::notable_silence, 0ns));
 }
 
 Instant LivenessGossip::lease_start(wire::MachineId id) const {

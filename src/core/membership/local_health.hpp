@@ -4,6 +4,8 @@
 
 #include "core/membership/absence.hpp"
 
+#include "base/error_deadline.hpp"
+
 namespace orrery::core {
 
 class LocalHealth {
@@ -46,7 +48,7 @@ class LocalHealth {
   }
 
  private:
-  static constexpr Duration memory = 1s;
+  static constexpr TimeLimit memory = at_most(1s);
   static constexpr std::size_t heartbeats_that_show_a_queue = 16;
 
   const Environment& environment_;

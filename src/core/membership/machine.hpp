@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/error_deadline.hpp"
 #include "core/link/black_hole_watch.hpp"
 #include "core/link/byte_progress.hpp"
 #include "core/link/collections.hpp"
@@ -52,13 +53,13 @@ enum class Urgency : std::uint8_t {
 
 /// Time without progress, counted in ticks so that this machine's own pause is left out.
 struct Stall {
-  static constexpr Duration first_redial = 1s;
-  static constexpr Duration longest_redial_interval = 2500ms;
-  static constexpr Duration quick_try_after = 300ms;
+  static constexpr TimeLimit first_redial = at_most(1s);
+  static constexpr TimeLimit longest_redial_interval = at_most(2500ms);
+  static constexpr TimeLimit quick_try_after = at_most(300ms);
   /// A cut that swallows more than these also leaves pings unanswered, which puts the next one off.
   static constexpr int quick_tries = 2;
   /// So long a lull between two silences is enough for a new connection, also on a long link.
-  static constexpr Duration long_lull = 2500ms;
+  static constexpr TimeLimit long_lull = at_most(2500ms);
 
   Duration length{};
   Duration missed{};                 ///< What those pauses add to it.
@@ -97,7 +98,7 @@ struct Stall {
   /// For an unanswered dial, which a cut too brief to be noticed may have swallowed. These tries
   /// are few, so that a host that is only slow still gets its time. A sound dial takes three trips.
   bool calls_for_quick_try(Duration round_trip) {
-    const Duration patience = std::max(quick_try_after, 4 * round_trip);
+    const Duration patience = std::max<Duration>(quick_try_after, 4 * round_trip);
     if (quick_tries_left == 0 || length - dialled_at < patience) return false;
     --quick_tries_left;
     return true;
@@ -255,14 +256,14 @@ struct Machine {
   /// would only meet the same losses, and add its first flight to them. A dial alone takes
   /// three round trips, however long those are.
   [[nodiscard]] Duration time_to_mend() const {
-    const Duration most = std::clamp<Duration>(4 * lease.round_trip(), 2s, 4s);
+    const Duration most = std::clamp<Duration>(4 * lease.round_trip(), at_most(2s), at_most(4s));
     return std::min(10 * lease.round_trip_with_queues(), most);
   }
   [[nodiscard]] bool is_silent(Instant now) const {
     return link.state == LinkState::lost || lease.suspect(now);
   }
   [[nodiscard]] bool answers_are_held_up() const {
-    constexpr Duration long_stall = 300ms;
+    constexpr TimeLimit long_stall = at_most(300ms);
     return link.wanted() && (lease.ignored() || link.unacknowledged_for >= long_stall);
   }
   /// The Detector has nothing to do about it, as is true of most machines at most ticks.

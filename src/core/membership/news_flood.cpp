@@ -4,9 +4,9 @@ namespace orrery::core {
 namespace {
 
 /// Long enough that machines can't keep old news alive by reminding each other of it.
-constexpr Duration reminder_memory = 2 * RecentNews::lifetime + 100ms;
+constexpr TimeLimit reminder_memory = 2 * RecentNews::lifetime + at_most(100ms);
 /// Ranks that fall silent within this of each other share one warning.
-constexpr Duration warning_interval = 250ms;
+constexpr TimeLimit warning_interval = at_most(250ms);
 constexpr std::uint8_t hop_limit = 40;
 
 }  // namespace

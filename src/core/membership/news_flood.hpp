@@ -1,6 +1,7 @@
 // Floods news along the neighbours, so that every machine of the job hears whom to look at.
 #pragma once
 
+#include "base/error_deadline.hpp"
 #include "core/membership/departure_news.hpp"
 #include "core/membership/liveness_gossip.hpp"
 #include "core/membership/recent_news.hpp"
@@ -8,9 +9,9 @@
 namespace orrery::core {
 
 /// News is repeated for as long as a machine can be deaf without losing its own leases.
-inline constexpr Duration news_lifetime = lease_duration + 1s;
+inline constexpr TimeLimit news_lifetime = lease_duration + at_most(1s);
 /// Shorter than `news_interval`, so that each repeat is passed on, and no copy of it is.
-inline constexpr Duration news_memory = 800ms;
+inline constexpr TimeLimit news_memory = at_most(800ms);
 
 class NewsFlood {
  public:

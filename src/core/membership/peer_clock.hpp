@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/error_deadline.hpp"
 #include "core/agent_clock.hpp"
 
 namespace orrery::core {
@@ -26,7 +27,7 @@ class PeerClock {
     const Duration skipped = own.skipped() - skipped_before_;
     if (now - skipped - compared_at_ > comparison_lifetime || skipped >= most_missed) return {};
     const Duration missed = lead(now, uptime_ms);
-    return missed >= least_missed ? std::min(missed, most_missed) : Duration{};
+    return missed >= least_missed ? std::min<Duration>(missed, most_missed) : Duration{};
   }
 
   [[nodiscard]] bool is_known() const { return compared_at_ != never; }
@@ -39,10 +40,10 @@ class PeerClock {
   static constexpr Instant never{-1h};
   /// A neighbour answers again within this. An older comparison would leave it open when the pause
   /// was, and so whether it belongs to a silence that is being timed now.
-  static constexpr Duration comparison_lifetime = 650ms;
-  static constexpr Duration least_missed = 50ms;
+  static constexpr TimeLimit comparison_lifetime = at_most(650ms);
+  static constexpr TimeLimit least_missed = at_most(50ms);
   /// Every deadline has passed by then, so a longer pause makes no difference.
-  static constexpr Duration most_missed = 10s;
+  static constexpr TimeLimit most_missed = in_proportion(10s);
 
   Instant compared_at_ = never;
   Duration skipped_before_{};

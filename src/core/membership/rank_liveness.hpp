@@ -16,7 +16,7 @@ namespace orrery::core {
 class RankLiveness {
  public:
   /// The 2 s that must cause no error, and the time between two pulses.
-  static constexpr Duration overdue_silence = timing::overdue_silence;
+  static constexpr TimeLimit overdue_silence = timing::overdue_silence;
 
   /// Attaching is the first sign of life.
   void attached(Instant now, Duration skipped) {
@@ -54,11 +54,11 @@ class RankLiveness {
   [[nodiscard]] bool stopped() const { return stopped_; }
 
  private:
-  static constexpr Duration recent = 500ms;
+  static constexpr TimeLimit recent = at_most(500ms);
   /// However the agent's own pauses fall, a rank is declared stopped by then, or this soon after
   /// the agent wakes. The contract allows 5 s and 0.5 s.
-  static constexpr Duration longest_silence = timing::longest_rank_silence;
-  static constexpr Duration time_after_waking = timing::rank_time_after_waking;
+  static constexpr TimeLimit longest_silence = timing::longest_rank_silence;
+  static constexpr TimeLimit time_after_waking = timing::rank_time_after_waking;
 
   Instant attached_at_;
   std::optional<Instant> pulse_at_;

@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "base/error_deadline.hpp"
 #include "core/membership/heartbeat_writer.hpp"
 
 namespace orrery::core {
@@ -13,7 +14,7 @@ namespace orrery::core {
 class RecentNews {
  public:
   /// A notice is kept until its repeat is due.
-  static constexpr Duration lifetime = timing::news_interval;
+  static constexpr TimeLimit lifetime = timing::news_interval;
 
   /// It replaces any other on the same machine. Past what a datagram holds, the oldest is dropped.
   void add(Instant now, const wire::Notice& notice) {
@@ -44,7 +45,7 @@ class RecentNews {
     wire::Notice notice;
   };
   /// Whoever hears a notice this much later than the others has no time for a usual lease.
-  static constexpr Duration late = 500ms;
+  static constexpr TimeLimit late = at_most(500ms);
 
   std::vector<Item> items_;
 };

@@ -9,12 +9,12 @@ namespace {
 /// Clocks that differ by no more than this count as in step.
 constexpr Duration clock_tolerance = 100ms;
 /// How long the witnesses have to object, and how often they are asked.
-constexpr Duration hearing_time = 1s;
-constexpr Duration asking_interval = 2 * tick_interval;
+constexpr TimeLimit hearing_time = at_most(1s);
+constexpr TimeLimit asking_interval = 2 * tick_interval;
 /// Every machine that still hears the rival turns this agent away within this.
-constexpr Duration refusal_interval = 600ms;
+constexpr TimeLimit refusal_interval = at_most(600ms);
 /// A rival that is still heard after this has not died before the dispute began.
-constexpr Duration longest_dispute = 10s;
+constexpr TimeLimit longest_dispute = in_proportion(10s);
 
 std::uint32_t wrapped_milliseconds(Duration duration) {
   return static_cast<std::uint32_t>(duration / 1ms);
@@ -88,7 +88,7 @@ void SeatDispute::judge() {
     state_ = State::won;
   } else if (rival_vouched_for_at_ >= longest_dispute) {
     state_ = State::conceded;
-  } else if (length_ % asking_interval == 0ns) {
+  } else if (length_ % asking_interval.get() == 0ns) {
     ask_witnesses();
   }
 }

@@ -7,7 +7,7 @@ namespace orrery::core {
 namespace {
 
 /// As long as the launchers' hub waits for a silent machine.
-constexpr Duration cut_patience = 15s;
+constexpr TimeLimit cut_patience = in_proportion(15s);
 
 }  // namespace
 

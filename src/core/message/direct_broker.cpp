@@ -10,8 +10,8 @@ using wire::DirectEvent;
 using wire::DirectStep;
 
 constexpr std::uint64_t most_capacity = 256 * kibibyte;
-constexpr std::uint32_t ticks_to_connect = 2s / tick_interval;
-constexpr std::uint32_t ticks_until_idle = 10s / tick_interval;
+constexpr std::uint32_t ticks_to_connect = 2s / tick_interval.usual();
+constexpr std::uint32_t ticks_until_idle = 10s / tick_interval.usual();
 /// A connection's id must fit into a DirectNumber's sequence.
 constexpr std::uint32_t most_offers = (1U << 30) - 1;
 

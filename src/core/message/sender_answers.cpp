@@ -8,7 +8,7 @@ namespace {
 /// So many may be unacknowledged, since all that follows in the stream waits for them.
 constexpr std::size_t recall_window = 512;
 /// Until a frame has had no answer for this long, its stream is not taken for slow.
-constexpr Duration patience_with_answers = 400ms;
+constexpr TimeLimit patience_with_answers = at_most(400ms);
 
 }  // namespace
 

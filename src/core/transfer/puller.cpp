@@ -9,7 +9,7 @@ namespace orrery::core {
 namespace {
 
 /// Only a reset or damage ends a connection sooner than this. A stall never does.
-constexpr Duration brief_connection = Stall::first_redial / 2;
+constexpr TimeLimit brief_connection = Stall::first_redial / 2;
 /// Confirming costs a round trip, which must be little beside the copies that it saves.
 constexpr std::uint64_t least_confirmed_bytes = mebibyte;
 constexpr Duration longest_confirmation = 2ms;
@@ -231,7 +231,7 @@ void Puller::watch_lanes(Machine& machine, Route& route, Duration elapsed) {
   if (route.stall.length >= timing::longest_lane_stall) {
     links_.give_up_stalled(machine, machine.link.epoch + 1);
   } else if (machine.lease.fresh(environment_.now) &&
-             tried_for >= std::max(machine.time_to_mend(), brief_connection) &&
+             tried_for >= std::max<Duration>(machine.time_to_mend(), brief_connection) &&
              route.stall.calls_for_redial()) {
     links_.replace_stuck_lanes(machine);
   }

@@ -2,6 +2,7 @@
 // Open MPI's functions that give wrong answers, and for which there is no kind of component.
 #include <cstdio>
 
+#include "base/settings.hpp"
 #include "mpi/coll/supervisor.hpp"
 #include "mpi/coll/unseen_calls.hpp"
 #include "mpi/hook/addresses.hpp"
@@ -57,6 +58,8 @@ void mend_open_mpi(int /*argc*/, char** /*argv*/, int /*requested*/, int* /*prov
 
 /// Open MPI 5 opens its transports before it calls any hook, but after it has opened this.
 int open_component() {
+  // A bad setting is reported when an endpoint is opened.
+  TimeLimit::set_error_deadline(Settings::from_environment().value_or(Settings{}).error_deadline);
   if (OMPI_MAJOR_VERSION >= 5) prepare_open_mpi(0, nullptr, 0, nullptr);
   return OMPI_SUCCESS;
 }

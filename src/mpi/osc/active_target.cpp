@@ -1,6 +1,7 @@
 // The epochs in which a target takes part. Their assertions would only save messages.
 #include <algorithm>
 
+#include "base/error_deadline.hpp"
 #include "mpi/osc/window.hpp"
 #include "mpi/pml/messenger.hpp"
 
@@ -8,8 +9,8 @@ namespace orrery::mpi::osc {
 namespace {
 
 /// Once an origin is lost, the live ones have this long to end their part of the epoch. With the
-/// time that a loss takes to show, that stays within 5 s.
-constexpr std::chrono::milliseconds patience_for_origins{500};
+/// time that a loss takes to show, that stays within the error deadline.
+constexpr TimeLimit patience_for_origins = at_most(500ms);
 
 /// For a call that tells the program how far other members have come.
 int after_synchronizing(Service::Lock& held, int error) {

@@ -4,6 +4,7 @@
 #include <bit>
 #include <list>
 
+#include "base/error_deadline.hpp"
 #include "mpi/coll/native.hpp"
 #include "mpi/coll/supervisor.hpp"
 #include "mpi/osc/roster.hpp"
@@ -16,8 +17,8 @@ namespace {
 constexpr int tag = -4;
 
 /// The agents may notice a return later than Open MPI's transports do. This counts from the call,
-/// so an error still comes within 5 s of the later of that and the fault.
-constexpr std::chrono::seconds patience_for_returns{3};
+/// so an error still comes within the deadline of the later of that and the fault.
+constexpr TimeLimit patience_for_returns = in_proportion(3s);
 
 /// More members trade in rounds, as messages between all of them would link every two machines.
 constexpr int most_that_trade_directly = 64;

@@ -12,6 +12,7 @@
 #include <cstdlib>
 #include <thread>
 
+#include "base/error_deadline.hpp"
 #include "mpi/interposition.hpp"
 
 namespace orrery::mpi::pml {
@@ -22,10 +23,10 @@ using namespace std::chrono_literals;
 /// The allowance is this much more than the largest buffer so far, which alone would hold a correct
 /// program's messages that have not been received.
 constexpr std::size_t slack = 16 << 20;
-/// A send that has been received ends within 5 s, if only for a loss. The naps are counted, since
-/// this rank may be paused.
+/// A send that has been received ends by the deadline, if only for a loss. The naps are counted,
+/// since this rank may be paused.
 constexpr auto nap = 1ms;
-constexpr int most_naps = 6s / nap;
+constexpr TimeLimit longest_wait = error_deadline + 1s;
 
 std::atomic<std::size_t> allowance = 0;
 std::atomic<std::size_t> bytes_in_heap = 0;
@@ -49,7 +50,7 @@ void watch_attached_buffer() {
 }
 
 Room take_room(std::size_t length) {
-  for (int naps = 0; naps <= most_naps; ++naps) {
+  for (int naps = 0; naps <= longest_wait / nap; ++naps) {
     const bool is_shared = bytes_in_buffer.fetch_add(length) > 0;
     if (void* start = mca_pml_base_bsend_request_alloc_buf(length)) return {start, true};
     bytes_in_buffer -= length;

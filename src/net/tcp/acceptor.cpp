@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/error_deadline.hpp"
 #include "os/send_progress.hpp"
 
 namespace orrery::net {
@@ -11,7 +12,7 @@ namespace {
 
 constexpr int callers_per_round = 16;
 /// A further try has had its round trip by then. The first is left to TCP.
-constexpr Duration life_of_further_try = 600ms;
+constexpr TimeLimit life_of_further_try = at_most(600ms);
 /// With so many under way, dials no longer insist, as each try takes a descriptor.
 constexpr std::size_t most_dials_to_insist = 256;
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/error_deadline.hpp"
 #include "os/send_progress.hpp"
 
 namespace orrery::net {
@@ -12,9 +13,9 @@ namespace {
 /// Each takes a descriptor.
 constexpr std::size_t most_tries = 512;
 /// A packet that has been sent is left to TCP, and to a slow agent, for this long.
-constexpr Duration time_to_answer = 2s;
+constexpr TimeLimit time_to_answer = at_most(2s);
 /// Knocks that only an agent has yet to answer would pile up in its queue of callers.
-constexpr Duration interval_at_slow_agent = 1s;
+constexpr TimeLimit interval_at_slow_agent = at_most(1s);
 
 /// Descriptors are numbered lowest first. The last few are left for endpoints that attach.
 bool is_among_the_last(const Descriptor& socket) {

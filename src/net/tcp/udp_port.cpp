@@ -1,5 +1,6 @@
 #include "net/tcp/udp_port.hpp"
 
+#include "base/error_deadline.hpp"
 #include "os/warnings.hpp"
 #include "wire/heartbeats.hpp"
 
@@ -21,14 +22,14 @@ void UdpPort::receive_all(Instant round, Accept accept) {
 
 /// If a pause has come since the clock was read for this `round`, the timers must run first.
 void UdpPort::receive(const os::Datagrams& from, Instant round, Accept accept) {
-  constexpr Duration oldest_round = 500ms;
+  constexpr TimeLimit oldest_round = at_most(500ms);
   const auto is_stale = [&] { return Clock::now() - round >= oldest_round; };
   if (is_stale()) return;
   const auto accept_if_fresh = [&](ByteView bytes) {
     if (!is_stale()) accept(bytes);
   };
   // On a crowded host they may come as fast as they are read, and the ranks must get their pulse.
-  constexpr Duration longest_visit = 100ms;
+  constexpr TimeLimit longest_visit = at_most(100ms);
   const auto refused = from.receive(accept_if_fresh, Clock::now() + longest_visit);
   if (!refused || std::exchange(warned_of_version_, true)) return;
   os::warn(

@@ -1,15 +1,16 @@
 #include "rank/collective/failure_handler.hpp"
 
+#include "base/error_deadline.hpp"
 #include "wire/farewell.hpp"
 
 namespace orrery::rank {
 namespace {
 
 /// How often a member that waits asks whether its partner has failed.
-constexpr auto asking_interval = std::chrono::milliseconds(250);
+constexpr TimeLimit asking_interval = at_most(250ms);
 
 /// A member that is blamed, and has not answered after this, may have just been lost.
-constexpr auto time_to_answer = std::chrono::milliseconds(500);
+constexpr TimeLimit time_to_answer = at_most(500ms);
 
 bool is_about_peer(Cause cause) {
   return cause >= Cause::message_withdrawn && cause <= Cause::peer_returned;

@@ -7,6 +7,7 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
+#include "base/error_deadline.hpp"
 #include "base/invariant.hpp"
 #include "ipc/call_filter.hpp"
 #include "ipc/local_socket.hpp"
@@ -16,7 +17,7 @@
 namespace orrery::rank {
 namespace {
 
-constexpr Duration attach_patience = 60s;
+constexpr TimeLimit attach_patience = at_least(60s);
 /// A wait is counted in looks, so that a stop of the whole job uses up only two.
 constexpr Duration look_interval = 100ms;
 
@@ -104,7 +105,7 @@ class Attempt {
  private:
   Step connect() {
     // Connecting can't be interrupted, so a caller that may want to gets a short wait.
-    const Duration patience = options_.interrupt < 0 ? attach_patience : Duration{100ms};
+    const Duration patience = options_.interrupt < 0 ? attach_patience.get() : 100ms;
     auto socket = ipc::connect_locally(placement_.agent_name, patience);
     if (!socket) {
       return passing(socket.error() + "; has the agent ended, or is it from another version?");

@@ -14,6 +14,7 @@
 // while.
 #pragma once
 
+#include "base/error_deadline.hpp"
 #include "core/match/direct_connections.hpp"
 #include "rank/api/errors.hpp"
 #include "rank/memory/pair_mappings.hpp"
@@ -37,7 +38,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   static constexpr std::size_t batch_records = core::Lookahead::batch;
   /// A receive outlasts a shortage as long as any harmless pause. It fails before its error would
   /// be late, had its source been lost unheard.
-  static constexpr Duration patience_without_memory = 3s;
+  static constexpr TimeLimit patience_without_memory = in_proportion(3s);
 
   /// `socket` is the one to the present agent.
   ReportReader(ipc::Channel& channel, SessionLock& lock, const Descriptor& socket,

@@ -1,6 +1,7 @@
 // A session's life: attaching, losing and regaining an agent, and leaving.
 #include "rank/session/session.hpp"
 
+#include "base/error_deadline.hpp"
 #include "base/settings.hpp"
 #include "bootstrap/environment.hpp"
 #include "rank/memory/fault_guard.hpp"
@@ -41,6 +42,7 @@ Outcome<Attachment> attach_first(const Session::Locator& place, SharedMemory mem
 Result<std::shared_ptr<Session>> Session::open(const Locator& place) {
   const auto settings = Settings::from_environment();
   if (!settings) return error(Operation::join, Cause::bad_setting, settings.error());
+  TimeLimit::set_error_deadline(settings->error_deadline);
   auto session = open_with([&] { return place().map(with_environment); }, *settings);
   // Only now, so that the library's threads keep their priority.
   if (session && settings->give_way)
@@ -250,7 +252,7 @@ Result<> Session::leave() {
   const Instant called_at = Clock::now();
   // A broken group's word of the culprit may still be waiting for a link. A partner that heard of
   // this leave first would blame the leaver. The wait fits into what a leave has left of its 5 s.
-  constexpr Duration time_to_pass_on_blame = 250ms;
+  constexpr TimeLimit time_to_pass_on_blame = at_most(250ms);
   wait_until([&] { return awaited_by_leave_ == 0; }, Deadline(time_to_pass_on_blame));
   refuse_messages();
   Result<> flushed = finish_sending();
@@ -278,7 +280,7 @@ Result<> Session::finish_sending() {
     const Lock held(lock_);
     buffered_.prepare_to_leave();
   }
-  const Deadline usual_end(200ms);
+  const Deadline usual_end(at_most(200ms));
   Result<> flushed = flush(usual_end, forever);
   // Other members may still need the last messages of a collective that has succeeded here.
   const auto steps_have_ended = [&] { return steps_.have_ended(); };
@@ -291,9 +293,8 @@ Result<> Session::finish_sending() {
 }
 
 Result<> Session::say_farewell(Duration flush_time, bool flush_failed) {
-  wire::LeaveCommand command{
-      .flush_failed = flush_failed,
-      .flush_ms = static_cast<std::uint16_t>(std::min<Duration>(flush_time, 1min) / 1ms)};
+  wire::LeaveCommand command{.flush_failed = flush_failed,
+                             .flush_ms = wire::in_age_units(flush_time)};
   Lock held = lock_with_room(sizeof(command));
   if (phase() == Phase::orphaned) {
     phase_ = Phase::closed;

@@ -10,6 +10,7 @@
 #include <functional>
 #include <mutex>
 
+#include "base/error_deadline.hpp"
 #include "base/invariant.hpp"
 #include "base/reserve.hpp"
 #include "base/settings.hpp"
@@ -53,11 +54,11 @@ class Session final : ReportSink, TaskSink {
   /// Sleepers are woken, so this only limits the harm of an agent that forgets to.
   static constexpr Duration longest_nap = 100ms;
   /// The sends to one lost peer end within moments of each other, and should fail only one flush.
-  static constexpr Duration patience_after_loss = 200ms;
-  static constexpr Duration patience_after_sighting = 500ms;
+  static constexpr TimeLimit patience_after_loss = at_most(200ms);
+  static constexpr TimeLimit patience_after_sighting = at_most(500ms);
   /// A member that has died may have finished a collective first. The others have so long to finish
   /// it among themselves, if they need nothing more from that one.
-  static constexpr Duration grace_after_death = 400ms;
+  static constexpr TimeLimit grace_after_death = at_most(400ms);
 
   // Its life (session.cpp).
 

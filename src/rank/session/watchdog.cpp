@@ -6,13 +6,14 @@
 
 #include <csignal>
 
+#include "base/error_deadline.hpp"
 #include "base/suspension.hpp"
 #include "rank/session/session.hpp"
 
 namespace orrery::rank {
 namespace {
 
-constexpr Duration heartbeat = ipc::pulse_interval / 2;
+constexpr TimeLimit heartbeat = ipc::pulse_interval / 2;
 constexpr Duration retry_interval = 1ms;
 
 /// Whether any of `watched` became ready in time.
@@ -68,7 +69,7 @@ bool Watchdog::watch(const Attachment& attachment) {
     // A task starts without waking the progress thread, which must yet keep its time.
     if (channel.has_tasks.load() != 0) channel.call_progress_thread();
     const bool is_tended = session_.try_to_tend();
-    if (pass_alarms_on(session_.sockets(), watched, is_tended ? heartbeat : retry_interval))
+    if (pass_alarms_on(session_.sockets(), watched, is_tended ? heartbeat.get() : retry_interval))
       return watched.front().revents == 0;
     const Duration silence = agent.feel(channel.agent_pulse, Clock::now()).length();
     if (silence > ipc::pulse_interval && is_suspended(attachment.agent)) {
@@ -82,7 +83,8 @@ bool Watchdog::watch(const Attachment& attachment) {
 const Attachment* Watchdog::attach_again() {
   const wire::EndpointAddress former = session_.identity().address;
   std::array stop{pollfd{stop_event_.get(), POLLIN}};
-  for (Duration pause = 10ms; !poll_for(stop, pause); pause = std::min(2 * pause, 2 * heartbeat)) {
+  for (Duration pause = 10ms; !poll_for(stop, pause);
+       pause = std::min<Duration>(2 * pause, 2 * heartbeat)) {
     std::optional<Attachment> attachment;
     found_memory_for([&] {
       auto made =

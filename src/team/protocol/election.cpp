@@ -136,8 +136,9 @@ Duration Election::delay_behind(const Predecessors& before) {
       static_cast<int>(std::bit_width(before.other_machines) + std::bit_width(before.neighbours));
   if (turn == 0) return {};
   // It reaches nobody whom its speaker doesn't, and would wait for a stopped one as a leader too.
-  const Duration for_speaker =
-      before.neighbours > 0 ? std::min(phase_limit, environment_.patience / 4) : Duration{};
+  const Duration for_speaker = before.neighbours > 0
+                                   ? std::min<Duration>(phase_limit, environment_.patience / 4)
+                                   : Duration{};
   return for_speaker + (turn * turn + 1) * candidate_interval / 2 +
          environment_.random_up_to(candidate_interval);
 }

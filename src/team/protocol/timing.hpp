@@ -3,7 +3,7 @@
 
 #include <cstddef>
 
-#include "base/time.hpp"
+#include "base/error_deadline.hpp"
 
 namespace orrery::team {
 
@@ -19,22 +19,22 @@ inline constexpr Duration slowest_retry = 1s;
 inline constexpr Duration shortest_wait_for_suspects = 60ms;
 inline constexpr Duration wait_for_suspects = 250ms;
 /// How long a phase waits for anybody. By then the contract has every silent peer reported lost.
-inline constexpr Duration phase_limit = 5s;
+inline constexpr TimeLimit phase_limit = error_deadline;
 /// How long a member leaves the field to a leader that it has heard and doesn't suspect.
-inline constexpr Duration leader_lease = phase_limit + 1500ms;
+inline constexpr TimeLimit leader_lease = phase_limit + 1500ms;
 /// How long a spare that leaves waits for such a leader's next ballot, which follows a back-off.
-inline constexpr Duration leavers_wait_for_ballot = leader_lease + 2s;
+inline constexpr TimeLimit leavers_wait_for_ballot = leader_lease + 2s;
 /// Members stand for leader in order. The number that may doubles at intervals that grow from this.
 inline constexpr Duration candidate_interval = 500ms;
 /// The interval at which `Ready` and `Ended` are repeated until they are answered.
 inline constexpr Duration repeat_interval = 500ms;
 inline constexpr Duration hello_interval = 1s;
 /// A peer that is lost again within `flap_memory` of the last hold's end is avoided for a time.
-inline constexpr Duration flap_memory = 60s;
+inline constexpr TimeLimit flap_memory = at_least(60s);
 inline constexpr Duration first_flap_hold = 5s;
 inline constexpr Duration longest_flap_hold = 1h;
 /// A peer that works for this long after a hold starts from the first hold again.
-inline constexpr Duration flap_probation = 10s;
+inline constexpr TimeLimit flap_probation = at_least(10s);
 /// It counts as cut off after this many losses, over the user's patience, with no new checkpoint.
 inline constexpr int hopeless_flap_count = 10;
 /// The same for a path that passes probes between its losses, which may well be separate outages.

@@ -12,8 +12,9 @@
 namespace orrery::faults {
 
 /// From the contract: errors come within this time, and a silence up to that long causes none.
-inline constexpr Time error_deadline = 5 * second;
-inline constexpr Time harmless_silence = 2 * second;
+/// `--error-deadline` changes both.
+inline Time error_deadline = 5 * second;
+inline Time harmless_silence = 2 * second;
 /// An error that falls due during a machine's own pause comes within this time of its waking.
 inline constexpr Time waking_time = 500 * millisecond;
 

@@ -9,7 +9,9 @@ namespace {
 /// Two cuts with less than this between them may count as one.
 constexpr Time least_respite = 500 * millisecond;
 /// From docs/api.md: a rank ends an agent that has been silent for this long.
-constexpr Time longest_agent_pause = 3500 * millisecond;
+Time longest_agent_pause() {
+  return (harmless_silence + error_deadline) / 2;
+}
 
 }  // namespace
 
@@ -257,7 +259,8 @@ Time History::deadline(const Life& life, Time from) const {
   Time due = from + error_deadline;
   for (const Fault* fault : between(life, life.header.rank).faults) {
     if (!fault->pauses(place(life.rank())) || fault->start > due) continue;
-    const Time limit = fault->what == What::stop_agent ? fault->start + longest_agent_pause : never;
+    const Time limit =
+        fault->what == What::stop_agent ? fault->start + longest_agent_pause() : never;
     due = std::max(due, std::min(fault->end, limit) + waking_time + tolerances.skew);
   }
   return due;

@@ -156,6 +156,7 @@ int main(int count, char** arguments) {
   app.add_option("jobs", options.jobs,
                  "Folders, each with faults.log, host.log and, at any depth, records")
       ->required();
+  add_seconds(app, "--error-deadline", orrery::faults::error_deadline, "The jobs' own, in seconds");
   add_seconds(app, "--skew", options.tolerances.skew, "Seconds by which any two clocks may differ");
   add_seconds(app, "--stall", options.tolerances.stall,
               "Seconds that an undisturbed transfer may take");
@@ -168,6 +169,7 @@ int main(int count, char** arguments) {
   app.add_option("--show", options.shown_ranks, "Print these ranks' records instead")
       ->delimiter(',');
   CLI11_PARSE(app, count, arguments);
+  orrery::faults::harmless_silence = 2 * orrery::faults::error_deadline / 5;
   try {
     return orrery::faults::run(options);
   } catch (const std::exception& error) {

@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from fnmatch import fnmatch
 from pathlib import Path
 
@@ -37,14 +37,25 @@ ONLY_LATE = 3
 interrupted = threading.Event()
 
 
-def timetable(rounds, first):
-    """When each round begins, and when the last is over."""
+def make_faults(plan, job):
+    """They are written for the usual error deadline, and grow and shrink with the plan's."""
+    rounds = [[make(job) for make in makers] for makers in plan.rounds]
+    for faults in rounds:
+        for fault in faults:
+            fault.seconds *= plan.stretch
+            fault.delay *= plan.stretch
+    return rounds
+
+
+def timetable(plan, rounds, first):
+    """When each round begins, and when the job is to end."""
+    slack = max(plan.stretch, 1)
     starts = [first]
     for faults in rounds:
         longest = max(fault.delay + fault.seconds + fault.aftermath for fault in faults)
-        harmful = longest > 2 or any(fault.what.startswith("kill") for fault in faults)
-        starts.append(starts[-1] + longest + (RESPITE_AFTER_HARM if harmful else RESPITE))
-    return starts[:-1], starts[-1]
+        harmful = longest > 2 * plan.stretch or any(fault.what.startswith("kill") for fault in faults)
+        starts.append(starts[-1] + longest + (RESPITE_AFTER_HARM if harmful else RESPITE) * slack)
+    return starts[:-1], starts[-1] + (plan.least_seconds or LAST_RESPITE * slack)
 
 
 def suffer(faults, when):
@@ -79,15 +90,13 @@ class Run:
 
     @property
     def seconds(self):
-        rounds = [[make(None) for make in makers] for makers in self.plan.rounds]
-        return timetable(rounds, START_UP)[1] + (self.plan.least_seconds or LAST_RESPITE)
+        return timetable(self.plan, make_faults(self.plan, None), START_UP)[1]
 
 
 def inject(plan, job):
     """Returns what went wrong that the records can't show."""
-    rounds = [[make(job) for make in makers] for makers in plan.rounds]
-    starts, end = timetable(rounds, time.time() + START_UP)
-    end += plan.least_seconds or LAST_RESPITE
+    rounds = make_faults(plan, job)
+    starts, end = timetable(plan, rounds, time.time() + START_UP)
     if plan.ends_with_first_round:
         end = starts[0]
     client_options = [*plan.client_options, "--until", end]
@@ -105,7 +114,7 @@ def inject(plan, job):
             troubles += suffer(faults, start)
         if interrupted.wait(end - time.time()):
             return ["interrupted"]
-        return troubles + job.wait(end + WIND_DOWN)
+        return troubles + job.wait(end + WIND_DOWN * max(plan.stretch, 1))
     finally:
         job.close()
 
@@ -121,7 +130,8 @@ class Campaign:
         self.runs = runs
         self.options = options
         self.cores = sorted(os.sched_getaffinity(0))
-        self.checker = options.build / "tests/faults-checker"
+        checker = options.build / "tests/faults-checker"
+        self.checker = [checker, "--error-deadline", str(options.error_deadline)]
         self.host = Host(options.build, options.records, self.cores)
         self.start = time.time()
         self.reported = 0
@@ -151,7 +161,7 @@ class Campaign:
 
     def _report(self, run, troubles):
         """The checker runs at the lowest priority here, as other jobs are still being timed."""
-        command = ["chrt", "--idle", "0", self.checker, self.options.records / run.name]
+        command = ["chrt", "--idle", "0", *self.checker, self.options.records / run.name]
         if run.has_team:
             verdict = summary(run.fault_count, troubles)
         else:
@@ -171,6 +181,7 @@ def parse_options():
     parser.add_argument("--keep", action="store_true", help="keep the records of a run that passes")
     parser.add_argument("--seed", type=int, default=1, help="picks the targets and the order")
     parser.add_argument("--only", nargs="+", default=["*"], help="patterns for the jobs' names")
+    parser.add_argument("--error-deadline", type=int, default=5, help="faults grow with it")
     options = parser.parse_args()
     options.build = options.build.resolve()
     options.records = (options.records or options.build / "faults").resolve()
@@ -180,8 +191,9 @@ def parse_options():
 def choose_runs(options):
     everything = [plan.__name__ for plan in plans.EVERYTHING]
     names = everything if "all" in options.plans else options.plans
+    deadline = {"ORRERY_ERROR_DEADLINE": str(options.error_deadline)}
     return [
-        Run(f"{name}/{plan.name}", plan)
+        Run(f"{name}/{plan.name}", replace(plan, settings=plan.settings | deadline))
         for name in names
         for plan in plans.BY_NAME[name](random.Random(options.seed))
         if any(fnmatch(plan.name, pattern) for pattern in options.only)
@@ -214,7 +226,7 @@ def main():
         status = 0
     else:
         least = sum(run.fault_count for run in runs if not run.has_team)
-        command = [campaign.checker, "--least-faults", str(least), *recorded]
+        command = [*campaign.checker, "--least-faults", str(least), *recorded]
         status = subprocess.run(command).returncode
     if troubles or status not in (0, ONLY_LATE):
         return 1

@@ -35,6 +35,11 @@ class Plan:
     # About how many cores it needs at its busiest. Jobs run side by side while there are enough.
     appetite: float = 2
 
+    @property
+    def stretch(self):
+        """Its error deadline, as a multiple of the usual one."""
+        return int(self.settings.get("ORRERY_ERROR_DEADLINE", 5)) / 5
+
 
 def fault(kind, *arguments, delay=0, **options):
     def make(job):

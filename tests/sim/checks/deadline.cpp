@@ -1,5 +1,6 @@
 #include "sim/checks/deadline.hpp"
 
+#include "base/error_deadline.hpp"
 #include "core/membership/neighbourhood.hpp"
 #include "sim/checks/open_bugs.hpp"
 
@@ -9,9 +10,9 @@ namespace {
 /// The contract's time for a machine to report after it wakes.
 constexpr Duration time_after_waking = 500ms;
 /// Its time for a machine to find out that the job was suspended.
-constexpr Duration time_to_ask = 110ms;
+constexpr TimeLimit time_to_ask = at_most(110ms);
 /// Two neighbours that have been in touch for this long have compared their clocks.
-constexpr Duration acquaintance = 1500ms;
+constexpr TimeLimit acquaintance = at_most(1500ms);
 
 /// Whether the two were in touch from before the pause until after it, but for the pause itself.
 bool is_witness(World& world, Site site, const Agent& sleeper, const Agent::Pause& pause) {

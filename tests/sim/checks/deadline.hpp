@@ -13,8 +13,6 @@
 
 namespace orrery::sim {
 
-inline constexpr Duration error_deadline = 5s;
-
 /// `listener` has to report a failure that counts from `since`. For the failure of one rank,
 /// `rank_agent` is that rank's agent, whose clock times its silence. The result is Instant::max()
 /// while the listener is in a pause that has outlasted the deadline.

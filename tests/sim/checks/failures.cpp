@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/error_deadline.hpp"
 #include "sim/checks/open_bugs.hpp"
 
 namespace orrery::sim {
@@ -10,7 +11,7 @@ namespace {
 using Kind = Operation::Kind;
 using State = Process::State;
 
-constexpr Duration sweep_interval = 250ms;
+constexpr TimeLimit sweep_interval = in_proportion(250ms);
 /// A job age that is behind by more than this has come from a clock that stood still.
 constexpr Duration harmless_lag = 100ms;
 /// Two machines that are in touch for this long have had each other's news.
@@ -142,7 +143,7 @@ void FailureCheck::announced(Process& process, const wire::PeerReport& report) {
   if (report.change != PeerChange::lost) {
     // Returns come in crowds, so they share a roll call, which then finds each one's own deadline.
     const Instant due = world_.now() + deadline;
-    return check_everybody_told_at(due - due.time_since_epoch() % sweep_interval);
+    return check_everybody_told_at(due - due.time_since_epoch() % sweep_interval.get());
   }
   world_.timeline.require(is_justified(process, report), "promise 4: {} was falsely told of {}: {}",
                           process, report.peer, report.cause);
@@ -181,7 +182,7 @@ void FailureCheck::time_operation(const Operation& operation) {
 
   const Instant due = operation.owner->reads_by(due_for(wait, operation));
   if (due == Instant::max()) return;
-  slowest_error_ = std::max(slowest_error_, deadline - (due - world_.now()));
+  slowest_error_ = std::max<Duration>(slowest_error_, deadline - (due - world_.now()));
   if (world_.now() <= due) return;
   // A holdup may keep a rank's reports at the agent.
   const Instant behind_holdups = operation.owner->hears_by(

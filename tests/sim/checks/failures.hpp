@@ -6,11 +6,13 @@
 
 #include "sim/checks/deadline.hpp"
 
+#include "base/error_deadline.hpp"
+
 namespace orrery::sim {
 
 class FailureCheck final : public Observer {
  public:
-  static constexpr Duration deadline = error_deadline;
+  static constexpr TimeLimit deadline = error_deadline;
 
   explicit FailureCheck(World& world);
 

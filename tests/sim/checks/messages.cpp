@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/error_deadline.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::sim {
@@ -347,7 +348,7 @@ bool MessageCheck::left_within_earshot(const Process& sender, const Agent& liste
                                outage.start > origin.started_at();
     return outage.touches(origin.site(), listener.site()) && outage.kind != Outage::Kind::reset &&
            outage.start <= sender.changed_at &&
-           (made_a_zombie || outage.end > sender.leave_operation->called_at - 5s);
+           (made_a_zombie || outage.end > sender.leave_operation->called_at - error_deadline);
   };
   return std::ranges::none_of(world_.outages.all(), interfered);
 }

@@ -15,7 +15,7 @@ constexpr Duration aftermath = 2s;
 constexpr Duration aftermath_of_loss = 100ms;
 
 /// What a holdup has put off is tried again at each tick, a little of it at first.
-constexpr Duration aftermath_of_holdup = 2 * core::tick_interval;
+constexpr TimeLimit aftermath_of_holdup = 2 * core::tick_interval;
 
 bool has_bytes(const Operation& operation) {
   return operation.succeeded() || operation.ended_with(Cause::truncated);

@@ -1,11 +1,13 @@
 #include "sim/trial/mischief.hpp"
 
+#include "base/error_deadline.hpp"
+
 namespace orrery::sim {
 namespace {
 
-constexpr Duration harmless_length = 2s;
+constexpr TimeLimit harmless_length = in_proportion(2s);
 /// Between harmless faults, so that two don't add up to a long one.
-constexpr Duration rest = 2100ms;
+constexpr TimeLimit rest = in_proportion(2100ms);
 constexpr std::uint64_t packets_to_greet = 6;
 
 }  // namespace
@@ -50,7 +52,7 @@ void Mischief::trouble_the_end() {
   } else {
     world_.cut({site}, {another_site(site)});
   }
-  world_.run_for(random_.between(0s, 5s));
+  world_.run_for(random_.between(0s, in_proportion(5s)));
 }
 
 void Mischief::strike(Site site) {
@@ -79,10 +81,12 @@ void Mischief::strike(Site site) {
 
 /// Lengths near that of a lease are the hardest: one side may give up, and the other not.
 Duration Mischief::some_length() {
-  const Duration brief = random_.one_in(2) ? harmless_length : random_.between(0s, harmless_length);
+  const Duration brief =
+      random_.one_in(2) ? harmless_length.get() : random_.between(0s, harmless_length);
   busy_until_ = std::max(busy_until_, world_.now() + brief + rest);
   if (temper_ == Temper::harmless || random_.one_in(4)) return brief;
-  return random_.one_in(2) ? random_.between(2500ms, 4500ms) : random_.between(4500ms, 12s);
+  return random_.one_in(2) ? random_.between(in_proportion(2500ms), in_proportion(4500ms))
+                           : random_.between(in_proportion(4500ms), in_proportion(12s));
 }
 
 /// The remedy must do no harm if it is applied twice.
@@ -136,7 +140,8 @@ void Mischief::suspend() {
   // The machines have to have met.
   if (world_.now() < std::max(suspended_until_, Instant{1s})) return;
   const Duration skew = random_.one_of<Duration>({0s, 100ms, harmless_length, harmless_length});
-  const Duration length = random_.between(1s, random_.one_of<Duration>({4s, 60s}));
+  const Duration length = random_.between(
+      in_proportion(1s), random_.one_of<Duration>({in_proportion(4s), in_proportion(60s)}));
   world_.suspend(length, skew, temper_ != Temper::harmless);
   suspended_until_ = world_.now() + length + skew + least_gap;
   busy_until_ = std::max(busy_until_, suspended_until_ + rest);
@@ -153,10 +158,10 @@ void Mischief::flap(Site site) {
       if (!relented_ && world_.agent(victim).state() == Agent::State::running) fault();
     });
   };
-  Duration start = random_.between(0s, 1s);
+  Duration start = random_.between(0s, in_proportion(1s));
   for (std::uint64_t left = random_.between(2, 4); left > 0; --left) {
     const Duration length =
-        random_.one_in(2) ? harmless_length : random_.between(0s, harmless_length);
+        random_.one_in(2) ? harmless_length.get() : random_.between(0s, harmless_length);
     strike_at(start, site, [=, this] {
       workload_.burst();
       random_.one_in(3) ? pause(site, length) : cut(site, length);
@@ -166,7 +171,7 @@ void Mischief::flap(Site site) {
   busy_until_ = world_.now() + start;
 
   const Site victim = random_.one_in(2) ? site : another_site(site);
-  const Duration delay = random_.between(0s, 3s);
+  const Duration delay = random_.between(0s, in_proportion(3s));
   const std::uint64_t choice = random_.below(5);
   if (choice < 2) strike_at(delay, victim, [=, this] { stop_rank(victim); });
   if (choice == 2) strike_at(delay, victim, [=, this] { kill_rank(victim); });
@@ -179,7 +184,7 @@ void Mischief::stop_rank(Site site) {
   world_.stop(*process);
   // Its agent takes a lease to tell of this, and may fail at any point of that.
   if (random_.one_in(2))
-    world_.timeline.after(random_.between(0s, 4s), [this, site] { strike(site); });
+    world_.timeline.after(random_.between(0s, in_proportion(4s)), [this, site] { strike(site); });
   undo_after(some_length(), [this, process] { world_.resume(*process); });
 }
 
@@ -187,14 +192,16 @@ void Mischief::stop_rank(Site site) {
 void Mischief::stop_and_cut(Site site) {
   Process* process = running_process(site);
   if (process == nullptr) return;
-  const Duration stop_length = random_.between(2200ms, 4s);
-  const Duration cut_at = random_.between(2200ms, 3700ms);
-  const Duration cut_length = random_.between(0s, random_.one_of<Duration>({300ms, 2s, 3s}));
+  const Duration stop_length = random_.between(in_proportion(2200ms), in_proportion(4s));
+  const Duration cut_at = random_.between(in_proportion(2200ms), in_proportion(3700ms));
+  const Duration cut_length =
+      random_.between(0s, random_.one_of<Duration>({300ms, in_proportion(2s), in_proportion(3s)}));
   const auto work_before = [=, this](Duration moment) {
     world_.timeline.after(moment - random_.up_to(20ms), [=, this] { workload_.burst(process); });
   };
-  for (const Duration moment : {20ms + 0ns, cut_at, cut_at, cut_at + cut_length, stop_length + 20ms,
-                                lease_duration + 20ms + 0ns, random_.between(cut_at, 6s)}) {
+  for (const Duration moment :
+       {20ms + 0ns, cut_at, cut_at, cut_at + cut_length, stop_length + 20ms,
+        lease_duration.get() + 20ms, random_.between(cut_at, in_proportion(6s))}) {
     work_before(moment);
   }
   world_.timeline.after(20ms, [=, this] {
@@ -211,7 +218,8 @@ void Mischief::stop_and_cut(Site site) {
 void Mischief::hold_up(Site site) {
   Process* process = running_process(site);
   if (process == nullptr) return;
-  const Duration length = random_.one_in(2) ? random_.up_to(1s) : random_.between(0s, 12s);
+  const Duration length = random_.one_in(2) ? random_.up_to(in_proportion(1s))
+                                            : random_.between(0s, in_proportion(12s));
   process->agent().hold_up(*process, length, random_.below(4),
                            random_.one_in(3)
                                ? random_.one_of({Agent::Slow::lane, Agent::Slow::sending_lane})
@@ -225,7 +233,8 @@ void Mischief::hold_up(Site site) {
   world_.timeline.after(random_.between(0s, length), [=, this] {
     if (!relented_) workload_.burst(process);
   });
-  if (random_.one_in(2)) world_.timeline.after(random_.up_to(1s), [=, this] { strike(site); });
+  if (random_.one_in(2))
+    world_.timeline.after(random_.up_to(in_proportion(1s)), [=, this] { strike(site); });
 }
 
 void Mischief::kill_rank(Site site) {
@@ -237,7 +246,8 @@ void Mischief::kill(Process& process) {
   world_.kill(process);
   workload_.last_words(process);
   if (!agent.is_rank(process.id()) || random_.one_in(4)) return;
-  const Duration delay = random_.one_in(2) ? random_.up_to(100ms) : random_.between(0s, 7s);
+  const Duration delay =
+      random_.one_in(2) ? random_.up_to(100ms) : random_.between(0s, in_proportion(7s));
   world_.timeline.after(delay, [this, &agent, slot = process.id().slot] {
     if (relented_ || agent.state() != Agent::State::running || world_.superseded(agent)) return;
     if (agent.attach(slot) != nullptr) world_.after_fault();
@@ -271,7 +281,7 @@ void Mischief::end_a_stuck_writer(Site site) {
     const auto writers_name = workload_.name_for(*target, *writer);
     const auto targets_name = workload_.name_for(*writer, *target);
     if (!writers_name || !targets_name) return;
-    target->agent().hold_up(*target, random_.up_to(2s), 0,
+    target->agent().hold_up(*target, random_.up_to(in_proportion(2s)), 0,
                             is_long ? Agent::Slow::unnoticed_lane : Agent::Slow::queue);
     remedies_.emplace_back([target] { target->agent().end_holdup(*target); });
     target->receive(*writers_name, {});
@@ -337,7 +347,7 @@ void Mischief::make_rank_leave(Site site) {
     const Site victim = random_.one_in(2) ? site : another_site(site);
     world_.timeline.after(random_.up_to(100ms), [this, victim] { strike(victim); });
   }
-  world_.timeline.after(random_.up_to(3s), [this, process] {
+  world_.timeline.after(random_.up_to(in_proportion(3s)), [this, process] {
     if (relented_ || process->state != Process::State::running || !process->receiving) return;
     process->stop_receiving();
     process->leave();
@@ -351,7 +361,7 @@ void Mischief::kill_in_mid_leave(Process& process) {
   if (process.agent().state() != Agent::State::running) return restart_once_left(process);
   world_.timeline.after(random_.up_to(2 * world_.network.shape.latency), [this, &process] {
     if (!relented_ && process.state == Process::State::leaving) world_.kill(process);
-    restart_once_left(process, random_.one_of<Duration>({1ms, 100ms, 2s}));
+    restart_once_left(process, random_.one_of<Duration>({1ms, 100ms, in_proportion(2s)}));
   });
 }
 
@@ -389,12 +399,14 @@ void Mischief::restart_machine(Site site, bool as_zombie) {
   Agent& predecessor = world_.agent(site);
   if (as_zombie) {
     world_.pause(site, random_.one_in(2));
-    undo_after(random_.between(1s, 12s), [this, &predecessor] { world_.wake(predecessor); });
+    undo_after(random_.between(in_proportion(1s), in_proportion(12s)),
+               [this, &predecessor] { world_.wake(predecessor); });
   } else {
     world_.crash(site, false);
     if (random_.one_in(4)) return;
   }
-  const Duration delay = random_.one_in(2) ? random_.up_to(1s) : random_.between(0s, 7s);
+  const Duration delay =
+      random_.one_in(2) ? random_.up_to(in_proportion(1s)) : random_.between(0s, in_proportion(7s));
   // The informant reads its clock only after the handshake, as for any other connection.
   const Duration dialling = 5 * world_.network.shape.latency;
   world_.timeline.after(delay + dialling, [=, this, &predecessor] {

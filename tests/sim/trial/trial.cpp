@@ -5,6 +5,7 @@
 #include <csignal>
 #include <ranges>
 
+#include "base/error_deadline.hpp"
 #include "sim/checks/checked_world.hpp"
 #include "sim/trial/mischief.hpp"
 
@@ -12,8 +13,8 @@ namespace orrery::sim {
 namespace {
 
 /// Long enough for the deadline of the last fault to pass, and for late claims to be received.
-constexpr Duration settling_time = 6s;
-constexpr Duration patience = 20s;
+constexpr TimeLimit settling_time = at_least(6s);
+constexpr TimeLimit patience = at_least(20s);
 
 std::string crash_note;
 
@@ -169,7 +170,7 @@ class Trial {
           agent.attach(slot);
           continue;
         }
-        world_.timeline.after(random_.between(0s, 5s), [&agent, slot] {
+        world_.timeline.after(random_.between(0s, in_proportion(5s)), [&agent, slot] {
           agent.when_awake([&agent, slot] { agent.attach(slot); });
         });
       }
@@ -177,7 +178,7 @@ class Trial {
   }
 
   void storm() {
-    const Duration length = random_.between(1s, 16s);
+    const Duration length = random_.between(in_proportion(1s), in_proportion(16s));
     const std::size_t bursts = random_.between(4, 24) + world_.sites() / 2;
     const std::size_t faults = random_.one_of({1, 2, 3, 5, 10, 24});
     for (std::size_t index = 0; index < bursts; ++index) {
@@ -243,7 +244,8 @@ class Trial {
 
   /// Machines finish at different times, and none may mourn another that has.
   void end_job() {
-    const Duration spread = random_.one_of<Duration>({1ms, 1ms, 5s, 10s});
+    const Duration spread =
+        random_.one_of<Duration>({1ms, 1ms, error_deadline, 2 * error_deadline});
     if (random_.one_in(3)) mischief_.trouble_the_end();
     for (Agent& agent : world_.agents) finish_after(random_.between(0s, spread), agent);
     const auto lingering = [&] { return std::ranges::find_if(world_.agents, &Agent::alive); };
@@ -279,7 +281,10 @@ class Trial {
 
 TrialResult run_trial(const TrialPlan& plan) {
   name_seed_on_crash(plan);
-  return Trial(plan).run();
+  TimeLimit::set_error_deadline(plan.error_deadline);
+  const TrialResult result = Trial(plan).run();
+  TimeLimit::set_error_deadline(TimeLimit::usual_seconds);
+  return result;
 }
 
 }  // namespace orrery::sim

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/time.hpp"
+#include "base/error_deadline.hpp"
 #include "sim/checks/timings.hpp"
 #include "sim/world/direct.hpp"
 #include "sim/world/pairs.hpp"
@@ -29,6 +29,8 @@ struct TrialPlan {
   bool direct = false;  ///< Gives pairs direct connections, and favours their small messages.
   Direct::Bug direct_bug = Direct::Bug::none;
   bool suspensions = false;  ///< Favours suspensions of the whole job.
+  /// In seconds. The faults, and the times between them, grow and shrink with it.
+  std::uint64_t error_deadline = TimeLimit::usual_seconds;
   bool verbose = false;
   /// For planting a bug, as in a World.
   std::function<void(std::vector<std::byte>&)> tamper_with_report;

@@ -1,5 +1,6 @@
 #include "sim/world/library.hpp"
 
+#include "base/error_deadline.hpp"
 #include "sim/world/world.hpp"
 
 namespace orrery::sim {
@@ -8,7 +9,7 @@ namespace {
 /// How long a thread that is called at once may take to run.
 constexpr Duration waking_time = 100us;
 /// The copies that a stop has put off may delay its reports by a tenth of what the contract allows.
-constexpr Duration longest_backlog = core::timing::waking_deadline / 10;
+constexpr TimeLimit longest_backlog = core::timing::waking_deadline / 10;
 
 Record record_of(ByteView head, ByteView payload = {}) {
   Record record(head.size() + payload.size());
@@ -230,7 +231,8 @@ void Library::charge_backlog(const std::vector<std::pair<Instant, Instant>>& abs
     };
     if (end > world_.now() || !(is_old(held_) || is_old(reports_))) continue;
     Duration& copying = process_.copying_after[end];
-    copying = std::min(copying + time + std::min(world_.rank_delay, waking_time), longest_backlog);
+    copying = std::min<Duration>(copying + time + std::min(world_.rank_delay, waking_time),
+                                 longest_backlog);
   }
 }
 

@@ -13,7 +13,6 @@ using Site = std::size_t;
 
 /// The contract's figures. A pause or cut of up to `harmless_silence` causes no error, and two of
 /// them with less than `least_gap` in between may count as one.
-inline constexpr Duration harmless_silence = 2s;
 inline constexpr Duration least_gap = 500ms;
 
 struct Outage {

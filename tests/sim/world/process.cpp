@@ -251,9 +251,8 @@ Operation& Process::leave(Duration flush_time, bool flush_failed) {
   leave_operation = &operation;
   operation.called_at -= flush_time;
   flushed_before_leaving = flush_time > 0ns;
-  return post(operation,
-              wire::LeaveCommand{.flush_failed = flush_failed,
-                                 .flush_ms = static_cast<std::uint16_t>(flush_time / 1ms)});
+  return post(operation, wire::LeaveCommand{.flush_failed = flush_failed,
+                                            .flush_ms = wire::in_age_units(flush_time)});
 }
 
 /// Such news has overtaken an acknowledgement, just as one does that lies unread in the ring.
