@@ -343,7 +343,7 @@ void expect_no_new_connection_for_an_old_death(bool reads, bool successor_dies) 
   catch_up(partner);
   Region* region = successor.expose(4 * mebibyte).region;
   world.run_for(4500ms);
-  world.run_for(core::tick_interval - world.now().time_since_epoch() % core::tick_interval);
+  world.run_for(core::tick_interval - world.now().time_since_epoch() % core::tick_interval.get());
 
   const std::uint32_t before = connections();
   world.run_for(core::tick_interval - 15ms);
@@ -380,7 +380,7 @@ TEST(Evictions, AStopThatIsOverCostsNoConnectionThoughTheRankIsASuccessor) {
   world.run_for(100ms);
   catch_up(partner);
   catch_up(successor);
-  world.run_for(core::tick_interval - world.now().time_since_epoch() % core::tick_interval);
+  world.run_for(core::tick_interval - world.now().time_since_epoch() % core::tick_interval.get());
 
   const std::uint32_t before = link.connection_number;
   world.run_for(core::tick_interval - 15ms);

@@ -8,7 +8,7 @@ constexpr std::size_t machines = core::few_machines + 6;
 /// This machine is no neighbour of machine 0.
 constexpr Site far = 21;
 constexpr Context context{1};
-constexpr Duration time_to_lapse = core::timing::idle_link_age + 2s;
+constexpr TimeLimit time_to_lapse = core::timing::idle_link_age + 2s;
 
 std::size_t links_of(Agent& agent) {
   return std::ranges::count_if(agent.engine().directory().met(), [](const core::Machine* machine) {

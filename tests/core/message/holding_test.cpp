@@ -37,7 +37,7 @@ TEST(Holding, ALittleRoomIsOfferedToOneMachineAtATimeAndToEachInTurn) {
     firsts.push_back(&world.rank(sender).send(receiver.id(), {}));
     for (std::uint64_t count = 1; count < each; ++count) world.rank(sender).send(receiver.id(), {});
   }
-  world.run_for(core::tick_interval * 5 / 2);
+  world.run_for(5 * core::tick_interval / 2);
   for (std::size_t tick = 0; tick < senders; ++tick) {
     receiver.receive(world.rank(1).id(), {});
     world.run_for(core::tick_interval);

@@ -115,10 +115,12 @@ void check_call(const History& history, Located call, Verdict& verdict) {
                              {call});
   }
   // The contract sets no deadline between live peers, so this only tells a hang from a wait.
+  // The client takes as long to post its receives under a shorter deadline as under the usual one.
+  const Time further_wait = std::max<Time>(5 * second - error_deadline, 0);
   for (const Span holdup : holdups(history, call, involvement)) {
     if (holdup.start < history.deadline(*call.life, from)) from = std::max(from, holdup.end);
   }
-  if (pending > history.deadline(*call.life, from)) {
+  if (pending > history.deadline(*call.life, from) + further_wait) {
     verdict.violation("blocked", "blocked for 5 s, with nothing to wait for", {call});
   }
 }
