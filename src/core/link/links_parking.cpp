@@ -9,15 +9,22 @@
 namespace orrery::core {
 namespace {
 
-/// Of those that are up, so that many machines that wait for a descriptor get one in time.
+/// Of those that are up. It makes room for callers, of which the engine knows nothing yet.
 constexpr std::size_t one_parked_in = 8;
 
 }  // namespace
 
 void Links::park_idle_links() {
   std::vector<std::tuple<bool, Instant, Machine*>> idle;
+  std::size_t waiting = 0;
   for (Machine* machine : directory_.met()) {
-    const Link& link = machine->link;
+    Link& link = machine->link;
+    if (link.wanted() && !link.is_connected_or_parked()) {
+      // Its dial has just failed, and is repeated at once. Later posts would otherwise take the
+      // descriptors before the next tick, and could do so again and again.
+      link.prompt_redials_left = std::max<std::uint8_t>(link.prompt_redials_left, 1);
+      ++waiting;
+    }
     if (link.connection != ConnectionState::up || !may_be_parked(*machine)) continue;
     // The other end gets a round trip and a tick to send what it has wanted the connection for.
     const Duration age = environment_.now - link.connected_at;
@@ -31,7 +38,9 @@ void Links::park_idle_links() {
   std::ranges::stable_sort(idle, {}, [](const auto& entry) {
     return std::pair(std::get<bool>(entry), std::get<Instant>(entry));
   });
-  const std::size_t wanted = 2 + environment_.statistics.connected_machines / one_parked_in;
+  const std::size_t wanted =
+      2 +
+      std::max<std::size_t>(waiting, environment_.statistics.connected_machines / one_parked_in);
   idle.resize(std::min(idle.size(), wanted));
   for (const auto& entry : idle) {
     Machine& machine = *std::get<Machine*>(entry);

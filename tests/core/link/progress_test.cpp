@@ -263,6 +263,28 @@ TEST(ConnectionProgress, AParkedLinkStaysClosedUntilEitherEndHasAUseForIt) {
   }
 }
 
+TEST(ConnectionProgress, ParkingMakesRoomForEveryLinkThatWaits) {
+  constexpr int linked = 12;
+  constexpr int waiting = 8;
+  Simulated world({.machines = 1 + linked + waiting});
+  const auto connections = [&] { return world.agent(0).engine().statistics().connected_machines; };
+  world.run_for(1s);
+  for (int count = 0; count < 20; ++count) {
+    world.agent(0).park_idle_links();
+    world.run_for(100ms);
+  }
+  ASSERT_EQ(connections(), 0);
+  for (int peer = 1; peer <= linked; ++peer) world.talk(world.rank(0), world.rank(peer));
+  world.run_for(1s);
+  world.network.drops = [](const Socket&, const Segment&) { return true; };
+  for (int peer = linked + 1; peer <= linked + waiting; ++peer)
+    world.rank(0).send(world.rank(peer).id(), {.length = 8});
+  world.run_for(100ms);
+  ASSERT_EQ(connections(), linked);
+  world.agent(0).park_idle_links();
+  EXPECT_LE(connections(), linked - waiting);
+}
+
 TEST(ConnectionProgress, ACutOfTcpAloneFailsWhatWaitsOnAParkedLink) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     Path world(seed);
