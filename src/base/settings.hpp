@@ -51,10 +51,8 @@ struct Settings {
   /// Catches and repairs the damage that TCP's 16 bits let through. Without it, a receive can
   /// succeed with bytes that the network has changed. See journal/checksums.md.
   bool checksum = true;
-  /// With a quarter of one core in eight taken, the step grows by 20 ms instead of 140. It is off
-  /// only since the tests of the deadline have yet to pass with it. Turn it on where interrupts or
-  /// a hypervisor take some cores more than others. See journal/evening-out-the-cores.md.
-  bool even_out = false;
+  /// Moves ranks off cores that are being taken. See journal/evening-out-the-cores.md.
+  bool even_out = true;
 
   /// The defaults, overridden by whatever ORRERY_* variables are set. Refuses a variable that
   /// looks like a misspelt setting. Any other may be the application's own.
