@@ -1,6 +1,6 @@
 # Evening out the cores
 
-**Decision.** A rank that falls behind because its core is being taken changes cores with one that is ahead. A thread of the agent decides that from the kernel's accounts. It won on real machines, and the caches of a stencil showed it by 1% on a quiet host, which is far less than it saved. It needs `ORRERY_EVEN_OUT=on` only until the tests of the deadline have passed with it.
+**Decision.** A rank that falls behind because its core is being taken changes cores with one that is ahead. A thread of the agent decides that from the kernel's accounts. It won on real machines, and the caches of a stencil showed it by 1% on a quiet host, which is far less than it saved. It is the default.
 
 ## The problem
 
@@ -113,8 +113,17 @@ With evening, a last rank is seldom one that was queued. It is on a machine that
 The second is invisible to wall and CPU time, and so are interrupts where the kernel charges them to the thread that they interrupt.
 The median machine's 65 ms over the floor are now the mean of what the agent and the tunnel take, so they fall only if those do less. Orrery's threads used 20 ms more with evening, or 2.5 for each rank. Why was not looked into.
 
-**It is not the default yet.** With it, the fault plans `lent-cores` and `bulk-spare-cores` had no violation in 32 faults, but 260 of 165,328 transfers were late, by up to 3.8 times their bound.
-That host was overloaded, and no run without evening was made beside it. So those two plans have yet to be compared on a quiet host.
+## Under faults
+
+On an overloaded host, the jobs `lent-cores` and `bulk-spare-cores` once had 260 of 165,328 transfers late with evening, and no run without it beside them. So they were compared on a quiet virtual machine of 32 cores, with `fetching-ahead`, in three alternating rounds of 45 faults. There was no violation.
+
+| The worst transfer over its bound | On | Off |
+|---|---|---|
+| `lent-cores` and `fetching-ahead` | 0.65, 0.73, 0.85 | 0.80, 0.95, 0.85 |
+| `bulk-spare-cores` | **1.53**, 0.49, 0.60 | 0.74, 0.61, 0.53 |
+
+**One transfer of 1.24 million was late with evening,** at 115 ms against 75, and none of 1.26 million without. Its record was not kept, so it is not traced, and whether any rank was moved in that run is not known.
+One against none doesn't tell the two apart, and unchanged code has had such single late blocks too. The block of 146 ms that `fetching-ahead` once had did not come again in these six runs.
 
 ## Wrong guesses
 
