@@ -3,6 +3,7 @@
 #include "base/spelling.hpp"
 #include "bootstrap/environment.hpp"
 #include "cli/commands.hpp"
+#include "launch/rerun/roles.hpp"
 #include "launch/run.hpp"
 
 namespace orrery::cli {
@@ -38,10 +39,15 @@ CLI::Option* add_amount(CLI::App& parser, const std::string& name, Number& field
 
 void add_failure_options(CLI::App& parser, launch::Options& options) {
   parser.option_defaults()->group("Failures");
-  add_choice(parser, "--on-failure", options.on_failure, {"stop", "continue", "restart", "recover"},
+  add_choice(parser, "--on-failure", options.on_failure,
+             {"stop", "continue", "restart", "recover", "rerun"},
              "What to do when a rank or an agent dies");
   add_amount(parser, "--spare-machines", options.spare_machines, INT_MAX,
-             "How many of the machines stand by, for a program that recovers with a Team");
+             "How many of the machines stand by, under recover or rerun");
+  add_amount(parser, "--reruns", options.reruns, INT_MAX,
+             "How often to rerun a program that fails with no machine lost");
+  parser.add_option("--rerun-command", options.rerun_command, "The command line of later attempts")
+      ->type_name("'PROGRAM ARGS'");
   add_amount(parser, "--restarts-per-minute", options.restarts_per_minute, INT_MAX,
              "For each rank and agent; one more failure stops the job");
   add_amount(parser, "--grace", options.grace_seconds, seconds_limit,
@@ -116,14 +122,18 @@ Command add_run_command(CLI::App& orrery, std::span<char*> verbatim) {
       ->type_name("FILE");
   parser->add_option("command", options->command, "The program and its arguments, after --");
   parser->positionals_at_end();
-  return {parser, with_settings(*parser, [options, trace, verbatim](const SettingSources&) {
+  const auto run = with_settings(*parser, [options, trace](const SettingSources&) {
+    return trace->empty() ? launch::run(*options) : run_traced(*options, *trace);
+  });
+  return {parser, [options, run, verbatim] {
             // Dashes that follow the program's name are one of its arguments.
             const bool dashes_are_ours = options->command.empty() && !verbatim.empty();
             for (const char* word : verbatim.subspan(dashes_are_ours ? 1 : 0)) {
               options->command.emplace_back(word);
             }
-            return trace->empty() ? launch::run(*options) : run_traced(*options, *trace);
-          })};
+            // The user's own launcher has put the settings into the environment, and merges traces.
+            return launch::has_rerun_role() ? launch::run(*options) : run();
+          }};
 }
 
 }  // namespace orrery::cli

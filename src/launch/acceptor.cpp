@@ -8,6 +8,7 @@ bool spells_loopback(std::string_view text) {
 }
 
 Outcome<Descriptor> listen_at_first_address(const JobPlan& plan) {
+  if (plan.options.attempt) return Descriptor(plan.options.attempt->meeting_point);
   const wire::NetworkAddress& first = plan.contacts.front();
   if (!os::is_loopback(first) || spells_loopback(plan.options.meet)) return os::listen_at(first);
   // This serves both families, but not every kernel has IPv6.

@@ -32,8 +32,9 @@ Outcome<> AgentSupervisor::start() {
     if (!agent_.hear(news_)) loop_.forget(agent_.owner);
   });
   if (plan_.options.verbose) {
-    report(fmt::format("the agent of machine {} is process {} at {}", machine_.id.value, process(),
-                       os::to_string(seat_.table.machines[machine_.id.value].address)));
+    report(fmt::format("the {} of machine {} is process {} at {}",
+                       plan_.runs_stewards() ? "steward's agent" : "agent", machine_.id.value,
+                       process(), os::to_string(seat_.table.machines[machine_.id.value].address)));
   }
   return {};
 }

@@ -12,12 +12,13 @@
 #include "launch/mpi/components.hpp"
 #include "launch/mpi/linkage.hpp"
 #include "launch/output.hpp"
+#include "launch/rerun/roles.hpp"
 
 namespace orrery::launch {
 namespace {
 
 /// Up to this many machines on a host get a PMIx server in case their program turns out to need it.
-constexpr std::size_t speculative_pmix_limit = 16;
+constexpr int speculative_pmix_limit = 16;
 
 Outcome<> check(const Options& options) {
   const bool has_contact = !options.meet.empty() || !options.rejoin.empty();
@@ -47,8 +48,11 @@ Outcome<> check(const Options& options) {
     return failure("--machine-index must be from 0 to {}, as --machines is {}",
                    options.machines - 1, options.machines);
   }
-  if (options.spare_machines > 0 && options.on_failure != FailurePolicy::recover) {
-    return failure("--spare-machines needs --on-failure recover");
+  if (options.spare_machines > 0 && options.on_failure < FailurePolicy::recover) {
+    return failure("--spare-machines needs --on-failure recover or rerun");
+  }
+  if (!options.rerun_command.empty() && options.on_failure != FailurePolicy::rerun) {
+    return failure("--rerun-command needs --on-failure rerun");
   }
   if (options.rejoin.empty() && options.spare_machines >= options.machines) {
     return failure("--spare-machines must be fewer than --machines, which includes them");
@@ -118,11 +122,12 @@ Outcome<> find_addresses(JobPlan& plan) {
 }
 
 Outcome<> place_machines(JobPlan& plan) {
-  const int count = plan.on_one_host() ? plan.options.machines : 1;
+  const int count = plan.machines_on_host();
   const Topology topology =
       plan.options.binding == Binding::none ? Topology{} : discover_topology();
   auto shares = share_cores(topology, count, plan.options);
   if (!shares) return tl::unexpected(shares.error());
+  if (plan.options.attempt && count > 1) *shares = {shares->at(plan.options.attempt->machine)};
   auto index = static_cast<std::uint16_t>(plan.options.machine_index.value_or(0));
   for (MachineCores& cores : *shares) plan.local_machines.push_back({{index++}, std::move(cores)});
   return {};
@@ -132,18 +137,24 @@ bool needs_pmix(const JobPlan& plan) {
   if (plan.options.pmix != PmixChoice::automatic) return plan.options.pmix == PmixChoice::on;
   const Linkage linkage = linkage_of(plan.program);
   if (linkage != Linkage::unknown) return linkage == Linkage::mpi;
-  return plan.local_machines.size() <= speculative_pmix_limit && !plan.rejoins();
+  return plan.machines_on_host() <= speculative_pmix_limit && !plan.rejoins();
 }
 
-/// In memory if possible, since Open MPI keeps its shared segments there.
+}  // namespace
+
+tl::expected<std::filesystem::path, Failure> find_program_to_run(const std::string& name) {
+  return bootstrap::find_program(name).map_error([&](int error) {
+    return Failure{error == ENOENT ? exit_status::not_found : exit_status::cannot_execute,
+                   system_failure("run " + name, error).value()};
+  });
+}
+
 std::filesystem::path name_folder() {
   const std::filesystem::path parent = ::access("/dev/shm", W_OK | X_OK) == 0
                                            ? "/dev/shm"
                                            : bootstrap::read_variable("TMPDIR").value_or("/tmp");
   return parent / fmt::format("orrery-{}-{:08x}", ::getpid(), random_value<std::uint32_t>());
 }
-
-}  // namespace
 
 bool JobPlan::listens_at_any_ipv4() const {
   return listen && os::is_ipv4(*listen) && bootstrap::is_wildcard(*listen);
@@ -177,16 +188,11 @@ tl::expected<JobPlan, Failure> JobPlan::from(const Options& options) {
                           .and_then([&] { return place_machines(plan); });
   if (!usable) return tl::unexpected(Failure{exit_status::bad_usage, usable.error()});
 
-  const auto program = bootstrap::find_program(options.command[0]);
-  if (!program) {
-    const bool missing = program.error() == ENOENT;
-    return tl::unexpected(
-        Failure{missing ? exit_status::not_found : exit_status::cannot_execute,
-                system_failure("run " + options.command[0], program.error()).value()});
-  }
+  const auto program = find_program_to_run(options.command[0]);
+  if (!program) return tl::unexpected(program.error());
   plan.program = *program;
   if (needs_pmix(plan)) {
-    plan.folder = name_folder();
+    plan.folder = options.attempt ? options.attempt->folder : name_folder().string();
     plan.mpi_components = find_components_for(plan.program);
     if (!plan.mpi_components && options.mpi_transport == MpiTransport::orrery) {
       return tl::unexpected(Failure{.reason = "--mpi-transport orrery is not possible: " +
@@ -196,7 +202,7 @@ tl::expected<JobPlan, Failure> JobPlan::from(const Options& options) {
   if (const auto agent = bootstrap::find_agent_program(); !agent) {
     return tl::unexpected(Failure{.reason = agent.error()});
   }
-  return plan;
+  return options.on_failure == FailurePolicy::rerun ? plan_stewards(std::move(plan)) : plan;
 }
 
 LocalMachine JobPlan::fitted_to(const wire::JobTable& table, const LocalMachine& machine) const {

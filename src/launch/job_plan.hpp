@@ -5,6 +5,7 @@
 
 #include "base/secret.hpp"
 #include "base/time.hpp"
+#include "bootstrap/environment.hpp"
 #include "launch/layout.hpp"
 #include "launch/mpi/components.hpp"
 #include "launch/options.hpp"
@@ -55,13 +56,21 @@ struct JobPlan {
   /// The addresses of `meet` or `rejoin`. There may be none yet, unless the meeting is held here.
   std::vector<wire::NetworkAddress> contacts;
   std::optional<wire::NetworkAddress> listen;
-  /// For the files of PMIx and Open MPI. Empty if the job has no PMIx server.
+  /// For the files of PMIx and Open MPI. Empty if neither this job nor its attempts need one.
   std::filesystem::path folder;
   /// The folder of Orrery's components for Open MPI, or why they are of no use to this program.
   tl::expected<std::filesystem::path, NoComponents> mpi_components;
+  /// Set if the ranks are the stewards of a job under `rerun`.
+  std::optional<bootstrap::Environment> environment_of_stewards;
 
   static tl::expected<JobPlan, Failure> from(const Options& options);
 
+  [[nodiscard]] bool runs_stewards() const { return environment_of_stewards.has_value(); }
+  [[nodiscard]] bool serves_mpi() const { return !folder.empty() && !runs_stewards(); }
+  [[nodiscard]] int machines_on_host() const {
+    if (options.attempt) return options.attempt->machines_on_host;
+    return on_one_host() ? options.machines : 1;
+  }
   [[nodiscard]] bool on_one_host() const { return !options.machine_index; }
   [[nodiscard]] bool rejoins() const { return !options.rejoin.empty(); }
   [[nodiscard]] bool hosts_meeting() const {
@@ -84,5 +93,9 @@ struct JobPlan {
   [[nodiscard]] Duration grace() const;
   [[nodiscard]] Duration meeting_patience() const;
 };
+
+tl::expected<std::filesystem::path, Failure> find_program_to_run(const std::string& name);
+/// In memory if possible, since Open MPI keeps its shared segments there.
+std::filesystem::path name_folder();
 
 }  // namespace orrery::launch

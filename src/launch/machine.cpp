@@ -8,6 +8,7 @@
 #include "launch/mpi/open_mpi.hpp"
 #include "launch/process_lock.hpp"
 #include "launch/rank_environment.hpp"
+#include "launch/rerun/roles.hpp"
 #include "launch/signals.hpp"
 
 namespace orrery::launch {
@@ -100,9 +101,18 @@ void Machine::start_agent() {
     return agent_.start();
   }();
   // This spawns nothing, and takes long in a large job, so the machines don't take turns at it.
-  if (started && !plan_.folder.empty()) started = start_mpi_servers();
+  if (started && plan_.serves_mpi()) started = start_mpi_servers();
   if (!started) return fail({.reason = started.error()});
+  tell_steward(0);
   if (!seat_.hub) loop_.post([this] { start_ranks(); });
+}
+
+void Machine::tell_steward(int failure) const {
+  if (!plan_.options.attempt) return;
+  const AttemptNote note{seat_.table.machines[place_.id.value].address,
+                         static_cast<std::uint16_t>(failure)};
+  // A steward that doesn't get it learns as much from this launcher's end.
+  [[maybe_unused]] const auto written = ::write(plan_.options.attempt->notes, &note, sizeof(note));
 }
 
 /// To load an agent from a busy file system, or hundreds on one host, can take longer than a lease.
@@ -175,7 +185,8 @@ std::optional<Failure> Machine::spawn(RankProcess& rank) {
     const auto introduced = mpi_->introduce(rank.rank, environment);
     if (!introduced) return Failure{.reason = introduced.error()};
   }
-  const int input = rank.rank.value == 0 ? STDIN_FILENO : bootstrap::null_device;
+  const bool reads = rank.rank.value == 0 || plan_.runs_stewards();
+  const int input = reads ? STDIN_FILENO : bootstrap::null_device;
   const auto process = bootstrap::spawn({.program = plan_.program,
                                          .arguments = plan_.options.command,
                                          .environment = std::move(environment),
@@ -185,7 +196,7 @@ std::optional<Failure> Machine::spawn(RankProcess& rank) {
   alive_[*process] = &rank;
   rank.process = rank.last_group = *process;
   if (clock_.is_suspended()) rank.signal(SIGSTOP);
-  if (plan_.options.verbose)
+  if (plan_.options.verbose && !plan_.runs_stewards())
     report(fmt::format("rank {} is process {}", rank.rank.value, *process));
   return std::nullopt;
 }
@@ -320,8 +331,10 @@ void Machine::settle(RankProcess& rank) {
 }
 
 Failure Machine::failure_of(const RankProcess& rank, const Ending& ending) {
+  const std::string who =
+      plan_.runs_stewards() ? "the steward" : fmt::format("rank {}", rank.rank.value);
   Failure failure{ending.clean() ? exit_status::failed : ending.status(),
-                  fmt::format("rank {} on machine {} {}", rank.rank.value, place_.id.value,
+                  fmt::format("{} on machine {} {}", who, place_.id.value,
                               ending.clean() ? "left without MPI_Finalize" : ending.describe()),
                   rank.ended_at};
   const auto departure = agent_.departure_of(rank.slot, rank.rank, failure.at - exit_patience);
@@ -358,6 +371,7 @@ void Machine::on_rank_ending(RankProcess& rank, const Ending& ending) {
   if (in_mpi && rank.speaks_pmi && ending.signal == 0 && !rank.asked) return fail(failure);
 
   switch (plan_.options.on_failure) {
+    case FailurePolicy::rerun:
     case FailurePolicy::stop: return fail(failure);
     case FailurePolicy::carry_on:
       carry_on_after(failure, "; carrying on");
@@ -395,6 +409,7 @@ std::optional<Failure> Machine::spend_restart(RankProcess& rank, Failure failure
 /// The rank had not been asked to end, so it may have failed before whatever has stopped the job.
 void Machine::note_during_stop(RankProcess& rank, const Failure& failure) {
   switch (plan_.options.on_failure) {
+    case FailurePolicy::rerun:
     case FailurePolicy::stop: return note_further_cause(failure);
     case FailurePolicy::carry_on: return carry_on_after(failure, "");
     case FailurePolicy::recover: return report(failure.reason);

@@ -84,6 +84,7 @@ class Machine {
   void clean_up_if_orphaned() const;
   void start_agent();
   void tell_hub_if_ready();
+  void tell_steward(int failure) const;
   Outcome<> start_mpi_servers();
   void finish_watch_if_needless();
   void start_ranks();

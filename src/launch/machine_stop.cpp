@@ -83,6 +83,7 @@ void Machine::stop_for(const Failure& failure) {
   if (state_ == State::stopping) return;
   state_ = State::stopping;
   cause_of_stop_ = failure.reason;
+  tell_steward(failure.status);
   if (clock_.is_suspended()) resume();
   settle_before_stop();
   suspect_ending_agent();

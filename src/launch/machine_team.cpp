@@ -33,7 +33,9 @@ void Machine::introduce_team(const RankProcess& rank, bootstrap::Environment& en
 }
 
 void Machine::on_abort(const wire::AbortNote& note) {
-  fail(aborted_by(note.rank, note.code));
+  const Failure last{note.code,
+                     fmt::format("the last attempt has ended with status {}", note.code)};
+  fail(plan_.runs_stewards() ? last : aborted_by(note.rank, note.code));
   // Its exit is no further failure.
   const auto rank = std::ranges::find(ranks_, note.rank, &RankProcess::rank);
   if (rank != ranks_.end()) ask_to_end(*rank, SIGTERM);
@@ -44,11 +46,13 @@ void Machine::on_team_note(const wire::TeamNote& note) {
   if (rank == ranks_.end()) return;
   if (note.has_met_team != 0) rank->lonely_runs = 0;
   if (note.fate == TeamFate::running) {
-    if (note.text.front() != '\0') report(note.text.data());
+    if (note.text.front() != '\0' && !plan_.runs_stewards()) report(note.text.data());
     return;
   }
   if (note.fate != TeamFate::finished && !std::exchange(has_told_why_team_failed_, true)) {
-    report(fmt::format("machine {} gives up: {}", place_.id.value, note.text.data()));
+    report(fmt::format("machine {} gives up: {}", place_.id.value,
+                       plan_.runs_stewards() ? "too few machines can be reached for another attempt"
+                                             : note.text.data()));
   }
   // The failure of a further team is one of a rank that has heard of the finish.
   rank->team_fate = std::max(rank->team_fate, note.fate);
@@ -136,7 +140,8 @@ std::optional<Failure> Machine::team_failure() const {
                    fmt::format("machine {} has left the job", place_.id.value)};
   }
   return Failure{team_.fate == TeamFate::running ? status_of_last_loss_ : status_after_giving_up_,
-                 "the job has ended before any team has finished"};
+                 plan_.runs_stewards() ? "no attempt is known to have finished"
+                                       : "the job has ended before any team has finished"};
 }
 
 }  // namespace orrery::launch

@@ -13,6 +13,7 @@ enum class FailurePolicy : std::uint8_t {
   carry_on,  ///< A failed rank stays dead. A dead agent is replaced.
   restart,   ///< Failed ranks are started again too.
   recover,   ///< The same, and the job succeeds if its team finishes, whatever was lost before.
+  rerun,     ///< The job stops, and its command runs again, with spares for lost machines.
 };
 
 enum class Binding : std::uint8_t {
@@ -30,6 +31,15 @@ enum class MpiTransport : std::uint8_t {
   orrery,     ///< Orrery's own component for Open MPI.
 };
 
+/// What the launcher of one attempt under `rerun` has from its steward.
+struct AttemptPart {
+  int machines_on_host = 1;  ///< With the spares.
+  int machine = 0;           ///< As the user has numbered it.
+  int meeting_point = -1;    ///< A descriptor that listens.
+  int notes = -1;            ///< A descriptor for AttemptNotes.
+  std::string folder;
+};
+
 struct Options {
   std::vector<std::string> command;  ///< The program and its arguments.
   int machines = 1;
@@ -39,7 +49,10 @@ struct Options {
   /// off since the survivors of a program that ignores losses would run on to no purpose. Choose
   /// one if the program handles its peers' errors. See journal/the-ledger.md for their cost.
   FailurePolicy on_failure = FailurePolicy::stop;
-  int spare_machines = 0;  ///< How many of the machines, from the last, a team holds in reserve.
+  int spare_machines = 0;     ///< How many of the machines, from the last, are held in reserve.
+  int reruns = 10;            ///< After failures that no lost machine explains.
+  std::string rerun_command;  ///< For attempts after the first, unless it is empty.
+  std::optional<AttemptPart> attempt;
   int restarts_per_minute = 20;   ///< For each rank and agent. One more failure stops the job.
   double grace_seconds = 3;       ///< From asking ranks to end until killing them.
   std::string checkpoint_folder;  ///< An absolute path, or empty if checkpoints end with the job.

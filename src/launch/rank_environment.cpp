@@ -2,6 +2,7 @@
 
 #include "launch/mpi/open_mpi.hpp"
 #include "launch/mpi/servers.hpp"
+#include "launch/rerun/roles.hpp"
 
 namespace orrery::launch {
 
@@ -11,7 +12,8 @@ bootstrap::Environment rank_environment(const JobPlan& plan, const LocalMachine&
   const std::size_t slot = seat.table.ranks[rank.value].slot.value;
   const Cores own = slot < machine.cores.own.size() ? machine.cores.own[slot] : Cores{};
 
-  auto environment = bootstrap::Environment::of_this_process();
+  auto environment =
+      plan.environment_of_stewards.value_or(bootstrap::Environment::of_this_process());
   environment.set(variable::rank, std::to_string(rank.value));
   environment.set(variable::size, std::to_string(seat.table.ranks.size()));
   environment.set(variable::machine, std::to_string(machine.id.value));
@@ -20,6 +22,11 @@ bootstrap::Environment rank_environment(const JobPlan& plan, const LocalMachine&
   environment.set(variable::rank_cores, fmt::to_string(fmt::join(own, ",")));
   environment.set(variable::spare_cores, fmt::to_string(fmt::join(machine.cores.spare, ",")));
   environment.set(Secret::variable, plan.phrase);
+  if (plan.runs_stewards()) {
+    environment.set(rerun_variable::host,
+                    os::to_string({.host = seat.table.machines[machine.id.value].address.host}));
+    return environment;
+  }
   forbid_running_alone(plan, environment);
   configure_open_mpi(plan, machine, seat.table, environment);
   if (!plan.folder.empty()) tell_place_as_mpirun_does(seat.table, rank, environment);

@@ -1,6 +1,7 @@
 #include "launch/run.hpp"
 
 #include <fcntl.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 
 #include <cstdio>
@@ -10,6 +11,8 @@
 #include "launch/mpi/open_mpi.hpp"
 #include "launch/output.hpp"
 #include "launch/process_lock.hpp"
+#include "launch/rerun/roles.hpp"
+#include "launch/rerun/steward.hpp"
 #include "launch/signals.hpp"
 
 namespace orrery::launch {
@@ -45,7 +48,7 @@ int coordinate(const JobPlan& plan, Descriptor guard) {
     return exit_status::failed;
   }
   // The machines are forked, so one discovery serves them all.
-  if (!plan.folder.empty()) HostTopology::get();
+  if (plan.serves_mpi()) HostTopology::get();
   const int status = Coordinator(plan, std::move(guard)).run();
   clean_up(plan, {});
   return status;
@@ -82,28 +85,48 @@ tl::expected<int, Failure> guard(const JobPlan& plan) {
   return tl::unexpected(Failure{ending.status(), "the job's coordinator " + ending.describe()});
 }
 
-}  // namespace
+/// The steward is its guard.
+tl::expected<int, Failure> coordinate_attempt(const JobPlan& plan) {
+  ::prctl(PR_SET_NAME, "orrery-job");
+  auto steward = open_process(::getppid());
+  if (!steward) return tl::unexpected(Failure{.reason = steward.error()});
+  set_orphan_signal(SIGCONT);
+  return coordinate(plan, std::move(*steward));
+}
 
-int run(const Options& options) {
-  open_standard_streams();
+int run_job(const Options& options) {
   const auto plan = JobPlan::from(options);
   if (!plan) {
     report(plan.error().reason);
     return plan.error().status;
   }
-  forget_choices_of_outer_launcher();
-  wait_for_stopped_mpi_ranks(*plan);
-  give_pmix_a_home(*plan);
+  if (!plan->runs_stewards()) {
+    forget_choices_of_outer_launcher();
+    wait_for_stopped_mpi_ranks(*plan);
+    give_pmix_a_home(*plan);
+  }
   std::fflush(nullptr);
   ::signal(SIGCHLD, SIG_DFL);
   const sigset_t signals = handled_signals();
   sigset_t previous;
   ::pthread_sigmask(SIG_BLOCK, &signals, &previous);
-  const auto status = guard(*plan);
+  const auto status = options.attempt ? coordinate_attempt(*plan) : guard(*plan);
   ::pthread_sigmask(SIG_SETMASK, &previous, nullptr);
   if (status) return *status;
   report(status.error().reason);
   return status.error().status;
+}
+
+}  // namespace
+
+int run(const Options& options) {
+  open_standard_streams();
+  if (!has_rerun_role()) return run_job(options);
+  if (!bootstrap::read_variable(rerun_variable::assignment)) serve_as_steward(options);
+  const auto of_attempt = take_options_of_attempt(options);
+  if (of_attempt) return run_job(*of_attempt);
+  report(of_attempt.error());
+  return exit_status::bad_usage;
 }
 
 }  // namespace orrery::launch

@@ -4,7 +4,7 @@ target_link_libraries(native_ranks PRIVATE orrery fmt::fmt-header-only)
 
 # An MPI program loads Orrery's components, so it has whatever sanitizer they have.
 pkg_check_modules(open_mpi REQUIRED IMPORTED_TARGET ompi-c)
-foreach(program IN ITEMS mpi_ranks mpi_answers)
+foreach(program IN ITEMS mpi_ranks mpi_answers restart_file_ranks)
   add_executable(${program} ${program}.c beside_open_mpi.c)
   target_link_libraries(${program} PRIVATE PkgConfig::open_mpi)
 endforeach()
@@ -22,7 +22,7 @@ add_executable(pmix_intruder pmix_intruder.c)
 target_link_libraries(pmix_intruder PRIVATE PkgConfig::pmix_client)
 set_target_properties(pmix_intruder PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra" LINK_OPTIONS "")
 
-set_target_properties(native_ranks mpi_ranks mpi_answers mpich_ranks pmix_intruder
+set_target_properties(native_ranks mpi_ranks mpi_answers mpich_ranks pmix_intruder restart_file_ranks
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 add_library(test_commands STATIC command.cpp)
@@ -40,5 +40,6 @@ add_dependencies(test_commands orrery_command orrery-agent native_ranks mpi_rank
 orrery_tests(launch orrery_launch test_commands)
 target_compile_definitions(launch_test PRIVATE MPI_ANSWERS="$<TARGET_FILE:mpi_answers>"
                                                MPICH_RANKS="$<TARGET_FILE:mpich_ranks>"
+                                               RESTART_FILE_RANKS="$<TARGET_FILE:restart_file_ranks>"
                                                PMIX_INTRUDER="$<TARGET_FILE:pmix_intruder>")
-add_dependencies(launch_test mpi_answers mpich_ranks pmix_intruder)
+add_dependencies(launch_test mpi_answers mpich_ranks pmix_intruder restart_file_ranks)

@@ -10,6 +10,7 @@
 
 #include "base/descriptor.hpp"
 #include "base/settings.hpp"
+#include "launch/rerun/roles.hpp"
 
 namespace orrery::cli {
 namespace {
@@ -55,6 +56,15 @@ std::vector<std::byte> read_plan_file(pid_t process) {
   struct stat status {};
   if (::fstat(file.get(), &status) != 0 || status.st_uid != ::geteuid()) return {};
   return read_memory_file(file).value_or(std::vector<std::byte>{});
+}
+
+/// Under `rerun`, it is the attempt that the user wants to see.
+bool serves_stewards(pid_t agent) {
+  std::ifstream file(fmt::format("/proc/{}/environ", agent));
+  for (std::string entry; std::getline(file, entry, '\0');) {
+    if (entry.starts_with(launch::rerun_variable::folder)) return true;
+  }
+  return false;
 }
 
 std::vector<pid_t> list_processes() {
@@ -104,7 +114,7 @@ std::vector<LocalJob> find_local_jobs() {
   std::map<std::uint64_t, LocalJob> by_name;
   for (const pid_t process : list_processes()) {
     const auto agent = read_plan(process);
-    if (!agent) continue;
+    if (!agent || serves_stewards(process)) continue;
     const wire::AgentId& agent_id = agent->table.machines[agent->plan.machine.value];
     LocalJob& job = by_name[agent_id.job];
     if (job.agents.empty()) {

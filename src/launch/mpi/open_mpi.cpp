@@ -179,7 +179,7 @@ bool may_share_cores(const JobPlan& plan, const LocalMachine& machine) {
     return machine.cores.spare.empty() && machine.cores.layout != wire::CoreLayout::full;
   cpu_set_t allowed;
   return ::sched_getaffinity(0, sizeof(allowed), &allowed) == 0 &&
-         CPU_COUNT(&allowed) <= std::ssize(plan.local_machines) * plan.options.ranks_per_machine;
+         CPU_COUNT(&allowed) <= plan.machines_on_host() * plan.options.ranks_per_machine;
 }
 
 }  // namespace

@@ -71,7 +71,7 @@ Outcome<> MpiServers::start(const MachineCores& cores) {
   guard_pmix_port(pmix_.job_name(), serve_pmi, [this] {
     loop_.post([] { report("refused another user's process at the port for MPI_Init"); });
   });
-  return pmix_.start(machine_, cores, folder, plan_.on_one_host());
+  return pmix_.start(machine_, cores, folder, plan_.machines_on_host() > 1);
 }
 
 Outcome<> MpiServers::introduce(Rank rank, bootstrap::Environment& environment) const {

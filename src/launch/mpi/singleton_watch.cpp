@@ -44,7 +44,7 @@ bool is_in(const std::set<pid_t>& groups, pid_t process) {
 
 /// A user has only 128 instances of inotify, so a host's further machines rely on the timer.
 bool may_use_inotify(const JobPlan& plan, wire::MachineId machine) {
-  return !plan.on_one_host() || machine.value < 16;
+  return plan.machines_on_host() == 1 || machine.value < 16;
 }
 
 /// The watcher's whole life.
@@ -101,7 +101,7 @@ SingletonWatcher SingletonWatcher::start(const JobPlan& plan, wire::MachineId ma
 bool SingletonWatch::is_needed(const JobPlan& plan) {
   const bool has_peers =
       plan.options.machines > 1 || plan.options.ranks_per_machine > 1 || plan.rejoins();
-  return has_peers && linkage_of(plan.program) == Linkage::unknown;
+  return has_peers && !plan.runs_stewards() && linkage_of(plan.program) == Linkage::unknown;
 }
 
 SingletonWatch::SingletonWatch(EventLoop& loop, const JobPlan& plan, wire::MachineId machine,

@@ -16,6 +16,7 @@ from fnmatch import fnmatch
 from pathlib import Path
 
 import plans
+import rerun_job
 import schedule
 import team_job
 from faults import KillAgent
@@ -150,7 +151,10 @@ class Campaign:
         folder.mkdir(parents=True)
         shape = (self.options.build, folder, plan.machines, plan.ranks_per_machine, cores)
         try:
-            job = team_job.job_for(plan, *shape) if run.has_team else Job(*shape)
+            if isinstance(plan, rerun_job.RerunPlan):
+                job = rerun_job.RerunJob(plan, *shape)
+            else:
+                job = team_job.job_for(plan, *shape) if run.has_team else Job(*shape)
             troubles = inject(plan, job)
         except (OSError, subprocess.CalledProcessError) as error:
             return [f"{folder}: {error}"]

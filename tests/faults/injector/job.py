@@ -69,13 +69,13 @@ class Machine:
         return [each for each in found if read_process_file(each, "comm").decode().strip() in names]
 
     def launchers(self):
-        return self.processes("orrery", "orrery-job", "orrery-machine")
+        return self.processes("orrery", "orrery-job", "orrery-machine", "orrery-steward")
 
     def agents(self):
         return self.processes("orrery-agent")
 
     def ranks(self):
-        return self.processes("faults-client", "team_ranks", "galaxy")
+        return self.processes("faults-client", "team_ranks", "galaxy", "restart_file_ra")
 
     def everything(self):
         return self.launchers() + self.agents() + self.ranks()

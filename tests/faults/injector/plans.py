@@ -4,6 +4,7 @@ from functools import partial
 
 import faults as f
 from plan import LASTING, MACHINES, RANKS_PER_MACHINE, Plan, fault
+from rerun_job import reruns
 from team_plans import teams
 
 MIXED_JOBS = 6
@@ -587,6 +588,6 @@ def outages(_random):
 # `short` and `forsaken` add nothing to these.
 EVERYTHING = [
     *(full, collectives, piles, strained, envelopes, profiles),
-    *(neighbours, compute, progress, outages, overload, wide, teams),
+    *(neighbours, compute, progress, outages, overload, wide, teams, reruns),
 ]
 BY_NAME = {plan.__name__: plan for plan in [*EVERYTHING, short, forsaken]}
