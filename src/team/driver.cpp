@@ -57,7 +57,8 @@ Environment environment_for(JobHost& host, const TeamPlan& plan) {
                     static_cast<std::uint32_t>(plan.copies > 0 ? plan.copies : TeamPlan().copies),
                     storage_for(plan)},
           .patience = std::min<Duration>(plan.patience, Duration::max() / 2) + further_patience,
-          .view = View::founding(std::move(machines))};
+          .view = View::founding(std::move(machines)),
+          .is_stateless = std::getenv(wire::team_stateless_variable) != nullptr};
 }
 
 }  // namespace

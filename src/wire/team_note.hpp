@@ -12,6 +12,8 @@ namespace orrery::wire {
 inline constexpr const char* team_notes_variable = "ORRERY_TEAM_NOTES";
 /// Set if the rank's previous process has failed by its own doing, and was not killed.
 inline constexpr const char* team_crashed_variable = "ORRERY_TEAM_CRASHED";
+/// Set in a steward, whose team never saves.
+inline constexpr const char* team_stateless_variable = "ORRERY_TEAM_STATELESS";
 /// Tells a rank's process from its earlier ones.
 inline constexpr const char* team_run_variable = "ORRERY_TEAM_RUN";
 /// How many of the job's machines, counted from the last, only stand by at the start.

@@ -22,7 +22,7 @@ struct Course {
 struct RollEntry {
   static constexpr std::int16_t none = -1;
 
-  std::uint64_t nonce = 0;  ///< The secret of an attempt depends on that of its first place.
+  std::uint64_t nonce = 0;  ///< Names the process. An attempt's secret depends on its first's.
   Course course;
   std::int32_t machine = 0;
   std::int32_t place = none;     ///< In `course.attempt`.

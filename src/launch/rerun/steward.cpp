@@ -2,6 +2,8 @@
 
 #include <sys/prctl.h>
 
+#include <set>
+
 #include "core/laggards/laggards.hpp"
 #include "launch/children.hpp"
 #include "launch/output.hpp"
@@ -11,6 +13,7 @@
 #include "orrery/team.hpp"
 #include "os/handshake.hpp"
 #include "wire/snapshot.hpp"
+#include "wire/team_note.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -46,6 +49,7 @@ class Steward {
 
   int run() {
     forget_settings_of_program();
+    ::setenv(wire::team_stateless_variable, "1", 1);
     or_exit(start_thread([this] { attempt_.watch(); })).detach();
     auto team = or_exit(Team::join({.slots = number_in(bootstrap::variable::size),
                                     .fewest_slots = std::max(own_.course.places, 1),
@@ -63,19 +67,29 @@ class Steward {
   /// A steward's lease counts from the start of its call before the last that has succeeded. Every
   /// other steward of that generation has begun a call since then. So all leases of earlier
   /// generations date from before this one's last call in the previous, if it was in that.
+  /// Those of the previous don't matter if all its stewards are here to say what they run.
   void serve(Generation& generation) {
-    if (generation.number() != std::exchange(generation_, generation.number()) + 1)
+    std::set<std::uint64_t> earlier_company = std::exchange(company_, {});
+    if (generation.number() != std::exchange(generation_, generation.number()) + 1) {
       called_at_ = Clock::now();
+      earlier_company.clear();
+    }
     const Duration time_to_die = 500ms + attempt_lease() / 100;
-    const Instant leases_end = called_at_ + attempt_lease() + time_to_die;
+    const Instant earlier_end =
+        std::exchange(leases_end_, called_at_ + attempt_lease() + time_to_die);
     const Group group = generation.group();
     std::vector<RollEntry> roll(group.size());
     for (int calls = 0;; ++calls) {
       const Instant before = std::exchange(called_at_, Clock::now());
       attempt_.describe(own_);
-      own_.leases_are_over = called_at_ >= leases_end;
+      own_.leases_are_over = called_at_ >= leases_end_;
       if (!group.allgather(bytes_of(own_), std::span(roll))) return;
-      if (calls == 0) continue;
+      if (calls == 0) {
+        for (const RollEntry& entry : roll) company_.insert(entry.nonce);
+        if (!earlier_company.empty() && std::ranges::includes(company_, earlier_company))
+          leases_end_ = earlier_end;
+        continue;
+      }
       attempt_.renew_lease(before + attempt_lease());
       const Ruling ruling = rule_on(roll, generation_);
       follow(ruling, roll, group.rank().value);
@@ -169,6 +183,8 @@ class Steward {
   Attempt attempt_;
   Descriptor meeting_point_;
   std::uint32_t generation_ = 0;
+  std::set<std::uint64_t> company_;  ///< The nonces of this generation, once they are known.
+  Instant leases_end_;
   Instant called_at_ = Instant::min();
   double lost_shares_ = 0;
   int comparisons_ = 0;

@@ -51,6 +51,8 @@ struct Environment {
   Duration patience;
   SharedView view;
   Instant now;
+  /// A team that never saves has no checkpoint to wait for before it admits a process.
+  bool is_stateless = false;
   std::vector<bool> suspected = std::vector<bool>(view->entries.size());
   std::minstd_rand random{static_cast<std::uint32_t>(self.token.value + 7919 * self.rank.value)};
 

@@ -279,6 +279,13 @@ void Member::hear(Rank from, Hello hello) {
     term_.saw_fault = true;
     if (view()->has_participant(from) || checkpoints_.confirmed_sequence() == 0) return revoke();
   }
+  const bool may_repair =
+      hello.repair == Repair::urgent ||
+      (hello.repair == Repair::routine && environment_.now - term_.waiting_since > flap_memory);
+  if (environment_.is_stateless && may_repair) {
+    term_.saw_fault = true;
+    return revoke();
+  }
   checkpoints_.ask_for(hello.repair);
   if (hello.trial != untried) lookout_.hear(Paces{.trials = {{from, hello.trial}}});
   environment_.send(from, Confirmed{.sequence = checkpoints_.confirmed_sequence(),
