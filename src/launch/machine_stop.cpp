@@ -131,9 +131,11 @@ void Machine::interrupt(int number) {
   if (clock_.is_suspended()) resume();
   if (!std::exchange(interrupted_, true) && state_ != State::stopping) {
     state_ = State::stopping;
-    const Failure failure{
-        exit_status::of_signal(number),
-        fmt::format("the launcher of machine {} got {}", place_.id.value, describe_signal(number))};
+    const Failure failure{exit_status::of_signal(number),
+                          plan_.options.attempt
+                              ? "the attempt has been called off"
+                              : fmt::format("the launcher of machine {} got {}", place_.id.value,
+                                            describe_signal(number))};
     verdict_.note(failure);
     interruption_ = failure.status;
     if (stops_at_failure()) tell_hub(Message::of(Message::Kind::stop, failure));
