@@ -117,7 +117,7 @@ Outcome<> Coordinator::start_machine(const LocalMachine& machine,
 
 void Coordinator::open_hub() {
   const auto on_blame = [this](const std::string& reason) {
-    if (signal_status_ == 0) report(reason + "; stopping the job");
+    if (signal_status_ == 0 && reason != called_off) report(reason + "; stopping the job");
   };
   hub_.emplace(*loop_, plan_, std::move(meeting_point_),
                Hub::Owner{[this] { on_stop(); }, on_blame,

@@ -39,6 +39,10 @@ struct Failure {
   Instant at = Clock::now();  ///< When it began to affect others, which decides who is blamed.
 };
 
+/// The reason for which a signal stops an attempt under `rerun`. The status names the signal, so
+/// that all ranks get the same one, whichever machine has had it first.
+inline constexpr const char* called_off = "the attempt has been called off";
+
 /// A machine that this launcher runs.
 struct LocalMachine {
   wire::MachineId id;

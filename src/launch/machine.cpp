@@ -272,6 +272,8 @@ void Machine::on_message(std::optional<Message> message) {
     check_mpi_can_begin();
   } else if (message->kind == team_news) {
     learn_of_team(message->as_team_news().fate);
+  } else if (message->kind == stop && !stopping && message->as_failure().reason == called_off) {
+    interrupt(message->status - exit_status::of_signal(0));
   } else if (message->kind == stop) {
     pass_stop_on(message->status);
     stop_for(message->as_failure());

@@ -133,7 +133,7 @@ void Machine::interrupt(int number) {
     state_ = State::stopping;
     const Failure failure{exit_status::of_signal(number),
                           plan_.options.attempt
-                              ? "the attempt has been called off"
+                              ? called_off
                               : fmt::format("the launcher of machine {} got {}", place_.id.value,
                                             describe_signal(number))};
     verdict_.note(failure);
