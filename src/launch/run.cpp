@@ -6,6 +6,7 @@
 
 #include <cstdio>
 
+#include "base/settings.hpp"
 #include "launch/coordinator.hpp"
 #include "launch/mpi/host_topology.hpp"
 #include "launch/mpi/open_mpi.hpp"
@@ -122,6 +123,7 @@ int run_job(const Options& options) {
 int run(const Options& options) {
   open_standard_streams();
   if (!has_rerun_role()) return run_job(options);
+  TimeLimit::set_error_deadline(Settings::from_environment().value_or(Settings{}).error_deadline);
   if (!bootstrap::read_variable(rerun_variable::assignment)) serve_as_steward(options);
   const auto of_attempt = take_options_of_attempt(options);
   if (of_attempt) return run_job(*of_attempt);

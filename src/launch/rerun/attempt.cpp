@@ -19,10 +19,6 @@ constexpr Duration parting_time = 2s;
 
 }  // namespace
 
-Duration attempt_lease() {
-  return 5s + 2s;
-}
-
 Attempt::Attempt(const Options& options, int machine)
     : options_(options), folder_(folder_of_attempts(machine)) {}
 
@@ -33,7 +29,7 @@ void Attempt::watch() {
     const Instant now = Clock::now();
     const Lock lock(mutex_);
     // The whole job may have been suspended. If not, the roll call is about to fail.
-    has_slept_ |= now - std::exchange(looked_at, now) > attempt_lease() / 2;
+    has_slept_ |= now - std::exchange(looked_at, now) > attempt_lease / 2;
     on_signal(number);
     look(now);
   }
@@ -112,7 +108,7 @@ void Attempt::renew_lease(Instant end) {
   const Lock lock(mutex_);
   lease_end_ = end;
   is_in_generation_ = true;
-  has_slept_ &= end < Clock::now() + attempt_lease() / 2;
+  has_slept_ &= end < Clock::now() + attempt_lease / 2;
 }
 
 void Attempt::insist_on_lease() {

@@ -5,9 +5,14 @@
 #include <mutex>
 
 #include "base/descriptor.hpp"
+#include "base/error_deadline.hpp"
 #include "launch/rerun/roles.hpp"
 
 namespace orrery::launch {
+
+/// For how long a machine may work after the others last answered it. It outlasts the loss of a
+/// spare, and the forming of the next generation.
+inline constexpr TimeLimit attempt_lease = error_deadline + 2s;
 
 class Attempt {
  public:
@@ -57,9 +62,5 @@ class Attempt {
   int outcome_ = RollEntry::none;
   Instant exit_at_ = Instant::max();
 };
-
-/// For how long a machine may work after the others last answered it. It outlasts the loss of a
-/// spare, and the forming of the next generation.
-Duration attempt_lease();
 
 }  // namespace orrery::launch

@@ -74,9 +74,9 @@ class Steward {
       called_at_ = Clock::now();
       earlier_company.clear();
     }
-    const Duration time_to_die = 500ms + attempt_lease() / 100;
+    const Duration time_to_die = 500ms + attempt_lease / 100;
     const Instant earlier_end =
-        std::exchange(leases_end_, called_at_ + attempt_lease() + time_to_die);
+        std::exchange(leases_end_, called_at_ + attempt_lease + time_to_die);
     const Group group = generation.group();
     std::vector<RollEntry> roll(group.size());
     for (int calls = 0;; ++calls) {
@@ -90,7 +90,7 @@ class Steward {
           leases_end_ = earlier_end;
         continue;
       }
-      attempt_.renew_lease(before + attempt_lease());
+      attempt_.renew_lease(before + attempt_lease);
       const Ruling ruling = rule_on(roll, generation_);
       follow(ruling, roll, group.rank().value);
       if (ruling.step == Ruling::Step::end && ruling.outcome == 0) return (void)generation.finish();

@@ -9,8 +9,8 @@ from job import Job
 from plan import fault
 from team_plans import TeamPlan
 
-# Seconds from a fault until every rank of the next attempt runs.
-RERUN_DEADLINE = 10
+# Seconds, beyond the error deadline, from a fault until every rank of the next attempt runs.
+RERUN_TIME = 5
 # Seconds for which a frozen machine's ranks may run once it has woken.
 WAKING = 1
 # It outlasts the start of the next attempt.
@@ -73,7 +73,7 @@ def check(plan, log, lives, faults):
     for attempt, blow in zip(sorted(births)[1:], blows):
         delay = max(births[attempt].values()) - blow
         print(f"{plan.name}: attempt {attempt} ran {delay:.1f} s after its fault", flush=True)
-        if not 0 < delay < RERUN_DEADLINE:
+        if not 0 < delay < int(plan.settings.get("ORRERY_ERROR_DEADLINE", 5)) + RERUN_TIME:
             yield f"attempt {attempt} ran {delay:.1f} s after its fault"
     results = re.findall(r"finished (\d+) steps with the sum (\d+)", log)
     is_right = [int(total) == int(steps) * size * (size + 1) // 2 for steps, total in results]
