@@ -38,9 +38,9 @@ MAY_INCLUDE["collective"] = _BOTTOM
 for _user in ("rank", "mpi", "cli"):
     MAY_INCLUDE[_user] = MAY_INCLUDE[_user] | {"collective"}
 
-# So is src/core/laggards, by which a team judges its machines.
+# So is src/core/laggards, by which a team or a launcher judges its machines.
 MAY_INCLUDE["laggards"] = _BOTTOM
-for _user in ("team", "cli"):
+for _user in ("team", "launch", "cli"):
     MAY_INCLUDE[_user] = MAY_INCLUDE[_user] | {"laggards"}
 
 # The core takes events and returns actions, so it has no use for these.
