@@ -63,6 +63,16 @@ TEST(TeamCodec, SendsOnlyWhatAViewHasChanged) {
   EXPECT_FALSE(unpack(change, next));
 }
 
+TEST(TeamCodec, CarriesPacesOfAnyShape) {
+  const wire::Pace pace{7, {{.waiting = 300}, {.stolen = 600}}, {{.bytes_per_second = 1ULL << 40}}};
+  const auto bytes = encode({1, Paces{{{{0}, {}}, {{2}, pace}}, {{{1}, 40}}}});
+  const Paces paces = std::get<Paces>(decode(bytes, rank_count).value().body);
+  EXPECT_EQ(paces.machines.at(1).pace.ranks.at(1).stolen, 600);
+  EXPECT_EQ(paces.machines.at(1).pace.links.at(0).bytes_per_second, 1ULL << 40);
+  EXPECT_EQ(paces.trials.at(0).lost, 40);
+  EXPECT_FALSE(decode(bytes, rank_count - 1));
+}
+
 TEST(TeamCodec, KeepsAProbeLong) {
   const Probe probe{.padding = std::make_shared<std::vector<std::byte>>(20'000)};
   EXPECT_GT(encode({1, probe}).size(), 20'000);

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "team/protocol/flap_damper.hpp"
 
 namespace orrery::team {
@@ -68,6 +70,55 @@ TEST(Planner, HoldsUpRepairsOnlyAfterARepairThatChangedNothing) {
   EXPECT_EQ(plan_successor(*view, promises, view->shape).value()->repair_after, 1);
   promises[{0}].repairs = true;
   EXPECT_EQ(plan_successor(*view, promises, view->shape).value()->repair_after, 2);
+}
+
+/// Machines of one rank each, of which the last `idle` stand by.
+struct TeamWithSpares {
+  TeamWithSpares(int machines, std::uint32_t idle, int racks) {
+    std::vector<int> numbers(machines);
+    std::iota(numbers.begin(), numbers.end(), 0);
+    promises = promises_on(numbers);
+    for (auto& [rank, promise] : promises) promise.rack = rank.value % racks;
+    view = plan(promises, {machines - idle, 1, 3});
+  }
+  SharedView replace(std::vector<int> slow, std::vector<int> sound) {
+    promises.begin()->second.slow = std::move(slow);
+    promises.begin()->second.sound = std::move(sound);
+    return view = plan_successor(*view, promises, view->shape).value();
+  }
+
+  Promises promises;
+  SharedView view;
+};
+
+TEST(Planner, AChangeAmongRacksLeavesAllOtherCopiesWhereTheyAre) {
+  TeamWithSpares team(40, 10, 5);
+  const SharedView before = team.view;
+  const SharedView after = team.replace({4, 3, 17, 20}, {30, 31, 32, 33, 34, 35, 36, 37, 38, 39});
+  ASSERT_EQ(after->reliefs.size(), 4);
+  auto expected = before->holders;
+  for (const auto& [from, to] : after->reliefs) {
+    for (auto& holders : expected) std::ranges::replace(holders, from, to);
+  }
+  EXPECT_EQ(after->holders, expected);
+  EXPECT_THAT(after->lost, ElementsAre());
+}
+
+TEST(Planner, NoMachineStandsInThatHasLessRoomOrIsGone) {
+  TeamWithSpares team(6, 3, 6);
+  team.promises[{1}].checkpoint_bytes = team.promises[{5}].checkpoint_bytes = 1000;
+  team.promises.erase({3});
+  EXPECT_THAT(team.replace({1}, {3, 4})->reliefs, testing::IsEmpty());
+  EXPECT_EQ(team.replace({1}, {3, 4, 5})->holders[1].front(), Rank{5});
+}
+
+TEST(Planner, ASlowMachineIsTheLastToFillAGap) {
+  TeamWithSpares team(5, 2, 5);
+  team.replace({1}, {3});
+  team.promises.erase({2});
+  EXPECT_EQ(team.replace({}, {})->holders[2].front(), Rank{4});
+  team.promises.erase({4});
+  EXPECT_EQ(team.replace({}, {})->holders[2].front(), Rank{1});
 }
 
 /// A team whose processes die at work, and which never gets to a checkpoint.

@@ -137,6 +137,14 @@ TEST_F(Recovery, ASpareMachineTakesOverFromAKilledOne) {
           "orrery: lost ranks 0, 1 on machine 0; went back to step [1-9][0-9]* in [0-9.]+ s"));
 }
 
+TEST_F(Recovery, AskingWhetherToSaveOutlivesALossAndLetsTheTeamFinish) {
+  start("--machines 5 --spare-machines 2", {"asks=1"});
+  const int first = await_progress();
+  kill_together(processes_on(*job_, 1, {"team_ranks"}));
+  await_progress(first + 1);
+  EXPECT_EQ(finish().size, 3);
+}
+
 TEST_F(Recovery, StatusSaysWhatWasLostAndHowFarTheJobWentBack) {
   start("--machines 4 --spare-machines 1 --ranks-per-machine 2 --restarts-per-minute 0");
   await_progress();
@@ -304,6 +312,7 @@ TEST_F(Recovery, AStaleGenerationAnswersOnlyForItself) {
   EXPECT_THAT(answers("confirmed"), Each(testing::MatchesRegex("[0-5]")));
   EXPECT_THAT(answers("save is revoked"), Each("1"));
   EXPECT_THAT(answers("agree is revoked"), Each("1"));
+  EXPECT_THAT(answers("asking is revoked"), Each("1"));
   EXPECT_THAT(answers("finish is revoked"), Each("1"));
   EXPECT_THAT(answers("shards after the finish"), Each("1"));
   EXPECT_THAT(answers("child"), Each("0"));

@@ -54,6 +54,9 @@ int main(void) {
                                                          NULL) == ORRERY_GROUP_BROKEN);
   printf("agree is revoked: %d\n",
          orrery_generation_agree(stale, &bits, NULL) == ORRERY_GROUP_BROKEN);
+  bool wanted = false;
+  printf("asking is revoked: %d\n",
+         orrery_generation_wants_save(stale, &wanted, NULL) == ORRERY_GROUP_BROKEN);
   printf("finish is revoked: %d\n", orrery_generation_finish(stale, NULL) == ORRERY_GROUP_BROKEN);
   fflush(stdout);
   printf("child: %d\n", status_of_a_child(team, stale));

@@ -21,6 +21,7 @@ constexpr std::uint64_t steps_between_saves = 5;
 
 std::map<std::string, std::string> arguments;
 std::uint64_t last_agreed = 0;
+std::uint64_t last_begun = 0;  ///< The step.
 
 int number(const std::string& name, int otherwise = 0) {
   return arguments.contains(name) ? std::stoi(arguments[name]) : otherwise;
@@ -95,8 +96,26 @@ Result<> check(const Group& group, const Cells& cells, std::uint64_t step) {
   });
 }
 
+/// Computes for `work` milliseconds, or twice that in the `heavy` slot, and sends `block` bytes to all.
+Result<> work(const Group& group) {
+  const auto ran = [] {
+    timespec time{};
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return time.tv_sec * 1s + time.tv_nsec * 1ns;
+  };
+  const int factor = group.rank().value == number("heavy", -1) ? 2 : 1;
+  for (const auto end = ran() + factor * number("work") * 1ms; ran() < end;) {
+  }
+  static const std::vector<char> own(number("block", 1));
+  static std::vector<char> all;
+  all.resize(own.size() * group.size());
+  return group.allgather(std::span(own), std::span(all));
+}
+
 /// Each rank waits for its neighbour by name, so only a revocation can tell it of a loss elsewhere.
 Result<> take_step(const Group& ring, Cells& cells, std::uint64_t step) {
+  last_begun = step;
+  if (auto done = arguments.contains("work") ? work(ring) : Result<>(); !done) return done;
   const int self = ring.rank().value;
   const std::uint64_t own = step;
   std::uint64_t heard = 0;
@@ -125,6 +144,10 @@ Result<> attempt(Generation& generation) {
   last_agreed = 0;
   Cells cells = restore(generation);
   if (generation.step() > 0) trap("die_when_restored");
+  if (arguments.contains("die_when_standing_in") && generation.number() == 2 &&
+      group.rank().value != rank_in_job()) {
+    ::raise(SIGKILL);
+  }
   if (auto checked = check(group, cells, generation.step()); !checked) return checked;
   say("generation {} starts from step {} with {} ranks: rank {} is {} in process {}",
       generation.number(), generation.step(), group.size(), group.rank().value, rank_in_job(),
@@ -138,7 +161,10 @@ Result<> attempt(Generation& generation) {
     for (int turn = 0, turns = number("agreements"); turn < turns; ++turn) {
       if (auto agreed = agree(generation, step * turns + turn); !agreed) return agreed;
     }
-    if (step % steps_between_saves != 0) continue;
+    const bool asks = arguments.contains("asks");
+    const Result<bool> wanted = asks ? generation.wants_save() : false;
+    if (!wanted) return tl::unexpected(wanted.error());
+    if (!*wanted && step % number("steps_between_saves", steps_between_saves) != 0) continue;
     // Grows in the first generation that gets so far, which must not cost the checkpoint before.
     const bool overflows = arguments.contains("overflow") && generation.step() == 0 && step == 20;
     const Cells too_many(overflows ? number("budget") : 0);
@@ -189,6 +215,8 @@ int main(int count, char** words) {
           done.error().message());
       if (arguments.contains("agreements"))
         say("generation {} has agreed up to {}", generation->number(), last_agreed);
+      if (arguments.contains("work"))
+        say("generation {} has begun step {}", generation->number(), last_begun);
       trap("die_while_agreeing");
     }
   }

@@ -312,7 +312,7 @@ tl::expected<SharedView, Ending> plan_around(const Cuts& cuts, const View& view,
         assign(view, promises, barred, excuse(*next, barred, promises, worth), *next);
     auto candidate = std::make_shared<View>(*next);
     auto& [owners, spares, kept_out] = assignment;
-    candidate->reliefs = relieve(owners, spares, promises);
+    candidate->reliefs = relieve(view, owners, spares, promises);
     auto exchanged = exchange_holders(view, candidate->reliefs, owners, spares, worth.spread);
     candidate->holders =
         exchanged ? std::move(*exchanged) : place_copies(owners, spares, shape.copies);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 namespace orrery::team {
 namespace {
@@ -9,6 +10,19 @@ namespace {
 /// The default budgets of like machines differ a little.
 bool has_room_of(const Promise& spare, const Promise& owner) {
   return spare.checkpoint_bytes >= owner.checkpoint_bytes - owner.checkpoint_bytes / 64;
+}
+
+/// The racks of the other holders of the shards that these hold, without their own.
+std::set<int> racks_beside(std::span<Location* const> holders, const View& view,
+                           std::map<Rank, int>& racks) {
+  std::set<int> found;
+  for (const Location* holder : holders) {
+    for (const Slot slot : view.duties[holder->rank.value].holds) {
+      for (const Rank other : view.holders[slot]) found.insert(racks[other]);
+    }
+  }
+  found.erase(holders.front()->rack);
+  return found;
 }
 
 }  // namespace
@@ -41,13 +55,15 @@ std::vector<Rank> slow_among(const View& view, const Promises& promises, const S
   return slow;
 }
 
-std::vector<Relief> relieve(std::span<Location> owners, std::span<Location> spares,
+std::vector<Relief> relieve(const View& view, std::span<Location> owners, std::span<Location> spares,
                             const Promises& promises) {
   const auto asker =
       std::ranges::find_if(promises, [](const auto& entry) { return !entry.second.slow.empty(); });
   if (asker == promises.end()) return {};
   std::map<int, std::vector<Location*>> working;
   std::map<int, std::vector<Location*>> idle;
+  std::map<Rank, int> racks;
+  for (const auto& [rank, promise] : promises) racks[rank] = promise.rack;
   for (Location& owner : owners) working[owner.machine].push_back(&owner);
   for (Location& spare : spares) {
     if (!working.contains(spare.machine)) idle[spare.machine].push_back(&spare);
@@ -59,17 +75,19 @@ std::vector<Relief> relieve(std::span<Location> owners, std::span<Location> spar
     const auto fits = [&](const Location* owner, const Location* spare) {
       return has_room_of(promises.at(spare->rank), promises.at(owner->rank));
     };
+    const std::set<int> taken = racks_beside(slots, view, racks);
     std::vector<Location*>* best = nullptr;
     for (const int sound : asker->second.sound) {
       std::vector<Location*>& others = idle[sound];
       if (!std::ranges::equal(slots, others | std::views::take(slots.size()), fits)) continue;
-      const bool shares_rack = others.front()->rack == slots.front()->rack;
-      if (best == nullptr || shares_rack) best = &others;
-      if (shares_rack) break;
+      const bool keeps_apart = !taken.contains(others.front()->rack);
+      if (best == nullptr || keeps_apart) best = &others;
+      if (keeps_apart) break;
     }
     if (best == nullptr) continue;
     for (auto spare = best->begin(); Location * owner : slots) {
       reliefs.push_back({owner->rank, (*spare)->rank});
+      racks[owner->rank] = (*spare)->rack;
       std::swap(*owner, **spare++);
     }
     best->clear();

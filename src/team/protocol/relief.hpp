@@ -14,9 +14,10 @@ std::map<int, double> much_above_typical(std::map<int, double> losses);
 std::vector<Rank> slow_among(const View& view, const Promises& promises, const Shape& shape);
 
 /// Gives the slots of each machine that a promise calls slow to one that it calls sound, if that
-/// has the spares and the room for them all. One of the same rack comes first.
-std::vector<Relief> relieve(std::span<Location> owners, std::span<Location> spares,
-                            const Promises& promises);
+/// has the spares and the room for them all. One comes first whose rack has no other copy of the
+/// shards that it would hold.
+std::vector<Relief> relieve(const View& view, std::span<Location> owners,
+                            std::span<Location> spares, const Promises& promises);
 
 /// The holders of `view`, with each relieved process and its stand-in in each other's places, so
 /// that no other shard moves. Nothing unless those are the `owners`, with that spread of copies.

@@ -4,6 +4,7 @@ import itertools
 import select
 import signal
 import subprocess
+import sys
 import threading
 import time
 
@@ -182,6 +183,53 @@ class StopLauncher(Stop):
 
     def find(self):
         return self.machine.launchers()
+
+
+class StealCores(Fault):
+    """A real-time process takes 60% of each core of some pinned machines, as a busy host would."""
+
+    what = "steal"
+    THIEF = """
+import os, time
+os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+parent = os.getppid()
+while os.getppid() == parent:
+    end = time.monotonic() + 0.003
+    while time.monotonic() < end:
+        pass
+    time.sleep(0.002)
+"""
+
+    def begin(self):
+        machines = [self.job.machines[index] for index in self.targets]
+        cores = [core for each in machines for core in self.job.cores_of(each).split(",")]
+        self.thieves = [
+            subprocess.Popen(["taskset", "--cpu-list", core, sys.executable, "-c", self.THIEF])
+            for core in cores
+        ]
+
+    def end(self):
+        for thief in self.thieves:
+            thief.kill()
+            thief.wait()
+
+
+class SlowLink(Fault):
+    """Limits a machine to 200 Mbit/s each way."""
+
+    what = "slow-link"
+    lead = 0.1
+
+    def _shape(self, verb, *words):
+        ends = {self.job.switch: f"port{self.machine.socket}", self.machine.namespace: "eth0"}
+        for namespace, device in ends.items():
+            run("tc", "-netns", namespace, "qdisc", verb, "dev", device, "root", *words)
+
+    def begin(self):
+        self._shape("add", "tbf", "rate", "200mbit", "burst", "128kb", "latency", "20ms")
+
+    def end(self):
+        self._shape("delete")
 
 
 class StopBeforeCopy(Signal):

@@ -203,14 +203,14 @@ class Job:
             setup = f"link set lo up\naddress add {machine.host}/24 dev eth0\nlink set eth0 up\n"
             run("ip", "-netns", machine.namespace, "-batch", "-", text=setup)
 
-    def _cores_of(self, machine):
+    def cores_of(self, machine):
         share = len(self.cores) // len(self.machines) if self.pinned else 0
         if not self.spare_cores:
             share = min(share, self.ranks_per_machine)
         return ",".join(map(str, self.cores[machine.index * share :][:share] or self.cores))
 
     def _launch(self, machine, options, prefix=()):
-        prefix = ["taskset", "--cpu-list", self._cores_of(machine), *prefix]
+        prefix = ["taskset", "--cpu-list", self.cores_of(machine), *prefix]
         if not self.pinned:
             options = [*options, "--bind", "none"]
         command = [*prefix, self.build / "bin/orrery", "run", *options, "--verbose"]

@@ -7,6 +7,8 @@ from collections import defaultdict, namedtuple
 RECOVERY = 12
 # From the end of a fault until a generation of the full size has confirmed work.
 RETURN = 5
+# From when a machine becomes slow until another has its work, if the program saves often or asks.
+CHANGE = 20
 
 Start = namedtuple("Start", "time generation step size slot")
 Confirmation = namedtuple("Confirmation", "time generation step")
@@ -15,7 +17,7 @@ Fault = namedtuple("Fault", "begin end")
 STARTS = r"^([\d.]+) generation (\d+) starts from step (\d+) with (\d+) ranks: rank (\d+)"
 CONFIRMATIONS = r"^([\d.]+) generation (\d+) has confirmed step (\d+)$"
 FAULTS = r"^([\d.]+) ([\d.]+) "
-REPORT = r"went back to step ([1-9]\d*) in [\d.]+ s, as generation (\d+)"
+REPORT = r"(?:went back to|to machine \d+ at) step ([1-9]\d*) in [\d.]+ s, as generation (\d+)"
 
 
 def _parse(kind, pattern, text):
@@ -93,6 +95,22 @@ def check(record, fault_log, ended, slots, stops_with="", says=""):
         yield from history.returns(ended, slots)
     if says not in record:
         yield f"no rank says: {says}"
+
+
+def check_change(record, fault_log, slow):
+    """Each machine has one rank. The first generation ends for the slow one, and for nothing else."""
+    begin = _parse(Fault, FAULTS, fault_log)[0].begin
+    later = [start for start in _parse(Start, STARTS, record) if start.generation > 1]
+    if not later or not begin < later[0].time < begin + CHANGE:
+        yield "the slow machine is not replaced in time"
+        return
+    begun = re.findall(r"generation 1 has begun step (\d+)", record)
+    if not begun or max(map(int, begun)) != later[0].step:
+        yield "the change repeats a step"
+    if re.search(rf"from step [1-9].*: rank \d+ is {slow} ", record):
+        yield "the slow machine works on"
+    if set(re.findall(r"slow machines? ([\d, ]+) to", record)) - {str(slow)}:
+        yield "a sound machine is replaced"
 
 
 def check_later_job(record, later):

@@ -51,6 +51,17 @@ class TeamChecker(unittest.TestCase):
         for bad in ("", later.replace("1000", "10"), later + " WRONG", later + " passing over"):
             self.assertTrue(list(team_checker.check_later_job(RECORD, bad)))
 
+    def test_requires_a_change_to_repeat_nothing(self):
+        record = RECORD + "8.9 generation 1 has begun step 10\n"
+        self.assertFalse(list(team_checker.check_change(record, FAULTS, 1)))
+        for old, new, words in [
+            ("begun step 10", "begun step 11", "repeats a step"),
+            ("9.0 generation 2", "4.0 generation 2", "not replaced in time"),
+            ("30 with 2 ranks: rank 0 is 0", "30 with 2 ranks: rank 0 is 1 in", "works on"),
+            ("lost rank 1", "slow machine 0 to", "a sound machine"),
+        ]:
+            self.assertIn(words, next(team_checker.check_change(record.replace(old, new), FAULTS, 1)))
+
     def test_compares_every_digest(self):
         self.assertFalse(list(team_checker.check_galaxy(RECORD + "digest 1f", "1f")))
         for digests in ("", "digest 1f digest 2e"):

@@ -43,6 +43,8 @@ class TeamJob(Job):
         slots = (plan.machines - plan.spare_machines) * plan.ranks_per_machine
         faults = (self.folder / "faults.log").read_text()
         yield from team_checker.check(record, faults, ended, slots, plan.stops_with, plan.says)
+        if plan.slow_machine is not None:
+            yield from team_checker.check_change(record, faults, plan.slow_machine)
         if plan.on_disk:
             launcher = [self.build / "bin/orrery", "run", "--machines", "3", "--bind", "none"]
             later = [*launcher, *self.options, "--", *self.command([]), "fewest=1"]

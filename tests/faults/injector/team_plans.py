@@ -20,6 +20,8 @@ class TeamPlan(Plan):
     says: str = ""
     # It has a checkpoint folder, from which a later job must resume.
     on_disk: bool = False
+    # This machine must give its work away, and no other.
+    slow_machine: int = None
 
 
 def _deaths(random):
@@ -103,6 +105,30 @@ def _with_a_folder():
     ]
 
 
+def _slow_machines():
+    """Machines 0 to 2 compute, and slot 2 has twice the work. Machine 3 or 4 would stand in."""
+    ways = {
+        "stolen-cores": (f.StealCores, 0, []),
+        "stolen-cores-and-rare-saves": (f.StealCores, 1, ["asks=1", "steps_between_saves=120"]),
+        "slow-link": (f.SlowLink, 1, ["block=1000000"]),
+        "slow-machine-dies-in-the-change": (f.StealCores, 1, ["die_while_agreeing=1"]),
+        "stand-in-dies-in-the-change": (f.StealCores, 1, ["die_when_standing_in=1"]),
+    }
+    for name, (kind, slow, options) in ways.items():
+        yield TeamPlan(
+            name,
+            [[fault(kind, LONG, [slow])]],
+            5,
+            1,
+            ["work=10", "heavy=2", *options],
+            least_seconds=1,
+            pinned=True,
+            confined_to=5,
+            spare_machines=2,
+            slow_machine=slow,
+        )
+
+
 def _galaxies():
     """Machines 0 and 1 compute, and machine 2 holds the third copies.
 
@@ -146,4 +172,4 @@ def teams(random):
         says="needs a checkpoint_bytes of",
     )
     plans = [*mixed, _failing_paths(), _racks(), full_budget, *_beyond_the_promises()]
-    return [*plans, *_with_a_folder(), *_galaxies()]
+    return [*plans, *_with_a_folder(), *_slow_machines(), *_galaxies()]
