@@ -39,6 +39,15 @@ double typical(const auto& items, const auto& figure, Sound sound = Sound::is_hi
   return *middle;
 }
 
+/// Of one item for each machine. A spare's idle links and cores must not set the standard.
+auto at_work(const auto& items, Machines machines) {
+  std::vector<std::ranges::range_value_t<decltype(items)>> kept;
+  for (std::size_t index = 0; index < machines.size(); ++index) {
+    if (!machines[index].ranks.empty()) kept.push_back(items[index]);
+  }
+  return kept;
+}
+
 /// The typical one of some ranks.
 struct Norm {
   explicit Norm(std::span<const RankPace> ranks)
@@ -147,8 +156,8 @@ void judge_links(Machines machines, const Norm& norm, std::vector<Laggard>& foun
   const std::vector<Pairs> pairs = pairs_of(machines);
   std::vector<Pair> ports(machines.size());
   std::ranges::transform(pairs, ports.begin(), port_of);
-  const double usual_rate = typical(ports, &Pair::rate);
-  const double usual_trip = typical(ports, &Pair::round_trip, Sound::is_low);
+  const double usual_rate = typical(at_work(ports, machines), &Pair::rate);
+  const double usual_trip = typical(at_work(ports, machines), &Pair::round_trip, Sound::is_low);
   Laggard worst{.cause = Laggard::Cause::network};
   for (std::size_t machine = 0; machine < machines.size(); ++machine) {
     for (const auto& [peer, pair] : pairs[machine]) {
@@ -182,7 +191,7 @@ Verdict find_laggards(Machines machines) {
   if (norm.waiting < notable_share) return {norm.waiting};
 
   std::vector<Laggard> found;
-  const double usual_stolen = fraction(typical(machines, &wire::Pace::stolen, Sound::is_low));
+  const double usual_stolen = fraction(typical(at_work(machines, machines), &wire::Pace::stolen, Sound::is_low));
   for (std::size_t index = 0; const wire::Pace& machine : machines) {
     std::vector<Laggard> own = judge_ranks(machine, norm);
     // Such a machine's transfers are slow too, so its ranks may wait as long as any.

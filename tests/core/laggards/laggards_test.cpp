@@ -105,6 +105,14 @@ TEST_F(Laggards, ASlowLinkIsPutDownToItsMachineAndNotTheNeighbours) {
   }
 }
 
+TEST_F(Laggards, IdleMachinesSetNoStandard) {
+  start(3);
+  slow_links_of(2);
+  for (wire::Pace& machine : machines) machine.stolen = 300;
+  machines.resize(6);
+  EXPECT_EQ(named(), (Named{{Why::link, 2}}));
+}
+
 TEST_F(Laggards, MoreTrafficIsNoFaultOfTheMachine) {
   slow_links_of(2);
   change_links_of(2, [](auto& link) { link.bytes_per_second *= 3; });
