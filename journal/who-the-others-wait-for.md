@@ -2,7 +2,7 @@
 
 On 500 machines [the step was its tail](where-the-time-goes.md), and finding the machines behind that took a patched benchmark. A real program has no steps that Orrery knows of, and a trace is too dear to leave on.
 So each agent now measures its machine all the time (`agent/insight/pace_meter`), and one function without I/O compares the machines (`core/laggards/laggards`). `orrery status` prints its verdict.
-A team that replaces slow machines is to use the same function, so the worst mistake is to call more work a fault of the machine.
+[A team that replaces slow machines](replacing-slow-machines.md) uses the same function, so the worst mistake is to call more work a fault of the machine.
 
 ## The design
 
