@@ -22,9 +22,10 @@ add_test(NAME TeamSimulation.Kills COMMAND simulate_team --kills --seeds 200 --m
 add_test(NAME TeamSimulation.Speakers COMMAND simulate_team --speakers --seeds 500 --most-machines 20)
 add_test(NAME TeamSimulation.Costs COMMAND simulate_team --costs --machines 70 --ranks 32)
 add_test(NAME TeamSimulation.Duels COMMAND simulate_team --duels --seeds 2000 --most-machines 8)
+add_test(NAME TeamSimulation.Acceptors COMMAND simulate_team --acceptors --seeds 500 --most-machines 8)
 add_test(NAME TeamSimulation.Slow COMMAND simulate_team --slow --seeds 300 --most-machines 20)
 add_test(NAME TeamSimulation.CostsOfAChange COMMAND simulate_team --slow --costs --machines 70 --ranks 4)
-set_tests_properties(TeamSimulation.Slow TeamSimulation.CostsOfAChange PROPERTIES LABELS sim)
+set_tests_properties(TeamSimulation.Acceptors TeamSimulation.Slow TeamSimulation.CostsOfAChange PROPERTIES LABELS sim)
 set_tests_properties(TeamSimulation.Speakers TeamSimulation.Costs TeamSimulation.Duels
                      TeamSimulation.StaleSuspicion PROPERTIES LABELS sim)
 set_tests_properties(TeamSimulation.Seeds TeamSimulation.ThreeLevels TeamSimulation.Recurring

@@ -66,8 +66,8 @@ foreach(shortcut ChangeWithoutAPause ChangeWithoutStrikes MoreWorkIsAFault)
   set(options_of_${shortcut} --slow --most-violations 2)
 endforeach()
 set(options_of_DecideAdoptsAnyProposal --duels --most-violations 2)
-set(options_of_SpeakerAcceptsForAll --duels --machines 3 --ranks 3 --most-violations 1)
-set(options_of_NewcomerAccepts --duels --most-violations 1)
+set(options_of_SpeakerAcceptsForAll --acceptors --most-violations 4)
+set(options_of_NewcomerAccepts --acceptors --most-violations 4)
 set(options_of_DeadSpeakerSilencesItsMachine --speakers --most-violations 4)
 
 # This one is in the simulated world, whose copies then take 20 s.

@@ -115,6 +115,45 @@ void Faults::plan_duels(Duration length) {
   }
 }
 
+void Faults::plan_for_acceptors(Duration length) {
+  aims_at_acceptors_ = true;
+  restart_percent_ = 100;
+  last_strike_by_ = Instant{} + length;
+  lasts_until(last_strike_by_);
+  for (Duration at = 1s; at < length; at += 2s) {
+    world_.timeline.after(at, [this] {
+      world_.process({static_cast<int>(world_.random.below(world_.size()))}).revoke();
+    });
+  }
+}
+
+bool Faults::arrives(Rank to, const Message& message, Instant sent_at) {
+  if (sent_at <= voided_until_) return false;
+  const auto* request = std::get_if<SweepRequest>(&message.body);
+  if (aims_at_acceptors_ && request != nullptr && request->phase == Phase::accept) {
+    acceptors_[message.view].insert(to);
+  }
+  return true;
+}
+
+void Faults::strike_acceptors(Rank leader, std::uint32_t view) {
+  const View& voters = *contested_.at(view);
+  std::set<Rank> staying;
+  for (const Rank rank : voters.members) {
+    const Process& process = world_.process(rank);
+    if (process.alive() && voters.names(rank, process.token())) staying.insert(rank);
+  }
+  std::vector<Rank> victims{leader};
+  std::ranges::remove_copy(acceptors_[view], std::back_inserter(victims), leader);
+  std::erase_if(victims, [&](Rank rank) {
+    if (staying.erase(rank) == 0) return true;
+    if (voters.is_quorum(staying.size(), staying.contains(voters.members.front()))) return false;
+    return staying.insert(rank).second;
+  });
+  voided_until_ = world_.timeline.now();
+  kill(std::move(victims));
+}
+
 void Faults::strike_amid_change(Rank victim) {
   const Duration delay = world_.random.up_to(world_.random.one_of<Duration>({1ms, 200ms}));
   if (world_.timeline.now() + delay >= last_strike_by_ || world_.random.one_in(4)) return;
@@ -206,6 +245,13 @@ void Faults::observe(const Process& sender, Rank to, const Message& message) {
   if (request != nullptr && request->phase != Phase::prepare &&
       world_.random.percent(kills_in_agreement_percent_)) {
     kill({sender.rank()}, true);
+  }
+  if (aims_at_acceptors_ && request != nullptr) {
+    if (request->phase == Phase::accept) contested_.emplace(message.view, sender.member().view());
+    if (request->phase == Phase::decide && message.view > struck_view_) {
+      struck_view_ = message.view;
+      if (world_.random.one_in(2)) strike_acceptors(sender.rank(), message.view - 1);
+    }
   }
   const auto* ready = std::get_if<Ready>(&message.body);
   if (ready != nullptr && ready->pause == Pause::kept && sender.member().wants_pause() &&

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "team/sim/process.hpp"
 
@@ -35,6 +36,10 @@ class Faults {
   /// For that long, processes wrongly suspect all before them, and so stand for leader. Messages
   /// are lost and late, and ranks are killed and restarted in the midst of an accept or a decide.
   void plan_duels(Duration length);
+  /// For that long, the view is revoked again and again. As soon as a successor is chosen, all
+  /// messages in flight are lost, and those who have accepted it are killed as far as a quorum
+  /// remains. Some return only after the next view, and so are no members of it.
+  void plan_for_acceptors(Duration length);
   /// Any fault, at once or soon, at a process that gives or takes a slot.
   void strike_amid_change(Rank victim);
   /// Kills its ranks for good, which everybody knows at once.
@@ -59,6 +64,8 @@ class Faults {
   bool drops_message();
   bool delays_message();
   void observe(const Process& sender, Rank to, const Message& message);
+  /// For a message that is about to be delivered. False if it has been lost on its way after all.
+  bool arrives(Rank to, const Message& message, Instant sent_at);
   /// An operation between the two is stuck, so a cut that nobody has noticed is found.
   void notice_between(Rank one, Rank other);
   void announce_absence(Rank rank);
@@ -72,6 +79,7 @@ class Faults {
   void strike(Rank victim);
   void observe_speakers(Rank sender, Rank to, const Message& message);
   void strike_speaker(Rank speaker);
+  void strike_acceptors(Rank leader, std::uint32_t view);
   void stop(Rank rank, Duration length);
   void kill(std::vector<Rank> ranks, bool returns_at_once = false);
   void cut_at(int machine, bool lasting);
@@ -90,6 +98,11 @@ class Faults {
   std::vector<Trigger> triggers_;
   std::optional<Trigger> speakers_trigger_;
   std::optional<Rank> struck_speaker_;
+  bool aims_at_acceptors_ = false;
+  std::map<std::uint32_t, SharedView> contested_;  ///< The views in which an accept has been sent.
+  std::map<std::uint32_t, std::set<Rank>> acceptors_;
+  std::uint32_t struck_view_ = 0;
+  Instant voided_until_ = Instant::min();
   std::optional<Rank> seems_stopped_;
   std::vector<Rank> departed_;
   Instant last_strike_by_;

@@ -24,6 +24,8 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--speakers", options.speakers, "Strike a speaker in the midst of an agreement");
   app.add_flag("--duels", options.duels,
                "Have leaders compete all the time, and judge only safety");
+  app.add_flag("--acceptors", options.acceptors,
+               "Kill those who know a view that has just been chosen, and judge only safety");
   app.add_flag("--costs", options.costs, "Count the messages of a start and of one recovery");
   app.add_flag("--slow", options.slow,
                "Have slow machines and idle ones. With --costs, count a change");

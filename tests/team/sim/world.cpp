@@ -59,6 +59,14 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
     faults.plan_duels(length_of_duels);
     return;
   }
+  if (options.acceptors) {
+    duels_ = true;
+    // With no checkpoint to lose, only the votes decide whether there is a next view.
+    step_time = 2 * length_of_duels;
+    shape.fewest_slots = 1;
+    faults.plan_for_acceptors(length_of_duels);
+    return;
+  }
   if (options.speakers) {
     step_time = std::max<Duration>(step_time, 500ms);
     faults.plan_for_speakers();
@@ -144,9 +152,10 @@ void World::send(Process& from, Rank to, Message message) {
   const auto deliver = [&](Message copy) {
     const Duration delay = meter_ ? meter_->carry(from.rank(), to, encode(copy).size())
                                   : random.up_to(faults.delays_message() ? 8s : latency_);
-    timeline.after(delay, [this, source = from.rank(), to, body = std::move(copy)] {
-      process(to).deliver(source, body);
-    });
+    timeline.after(
+        delay, [this, source = from.rank(), to, body = std::move(copy), sent_at = timeline.now()] {
+          if (faults.arrives(to, body, sent_at)) process(to).deliver(source, body);
+        });
   };
   if (faults.delays_message()) deliver(message);
   deliver(std::move(message));

@@ -21,6 +21,7 @@ struct Options {
   bool kills = false;      ///< Whether the faults are many kills with no checkpoint between.
   bool speakers = false;   ///< Whether the one fault is aimed at a speaker.
   bool duels = false;      ///< Whether leaders compete for a while, with only safety judged.
+  bool acceptors = false;  ///< Whether kills are aimed at those who know a chosen view. Likewise.
   bool costs = false;      ///< Whether to run the `Meter` in place of any faults.
   bool slow = false;       ///< Whether machines are slow, beside others that are idle.
 };
