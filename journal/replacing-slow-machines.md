@@ -48,6 +48,7 @@ No real job of that size has been run, so neither the pause of 1 s nor the step 
 ## What failed
 
 - **Pauses that kept failing.** A program may have one rank wait for another between their saves, so a pause ends after half of the patience. At first that only counted as a strike, and the simulation's program of that kind lost three pauses in a minute of work. The next is now tried after ten times the patience.
+  And each slot had its own limit, so nine ranks that saved in turn waited it out one after another. The first to give up now ends the pause for all.
 - **Two idle machines hid a slow link.** Their links counted towards the typical rate, and made the slow one typical. The fault plan `slow-link` found it, and `orrery status` had the same fault.
 - **A link's share understates its cost.** A machine at 200 Mbit/s made steps 3.6 times as long, with shares of 25 to 33%, as its links were used in turn. So a machine that is named for its link always counts as worth a change.
 

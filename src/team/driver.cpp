@@ -204,8 +204,8 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   host_.store().put(member_.checkpoints().next_shard(), std::move(*shard));
   const bool pauses = member_.wants_pause() && !label.last;
   attempt.endpoint->spread_saves_over(pauses || grace_ends_at_ ? Duration() : spread);
-  if (!survives([&] { member_.save(label, pauses); }))
-    return error(Operation::group, rank::out_of_memory);
+  if (pauses) member_.pause();
+  if (!survives([&] { member_.save(label); })) return error(Operation::group, rank::out_of_memory);
   publish_confirmed_step();
   attempt.last_step = saved_step_ = label.step;
   doze_.rouse();
@@ -213,9 +213,12 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
 }
 
 Result<> Driver::pause(const View& view, Lock& lock) {
+  doze_.rouse();
+  const auto write_has_failed = [&] { return unwritten_step_ != 0 && !is_writing(); };
   progress_.wait(lock, [&] {
-    return !is_current(view) || !(member_.checkpoints().is_paused() || is_writing());
+    return !is_current(view) || !member_.checkpoints().is_paused() || write_has_failed();
   });
+  if (is_current(view) && write_has_failed()) survives([&] { member_.give_up_pause(); });
   return is_current(view) ? Result<>() : revoked(view);
 }
 

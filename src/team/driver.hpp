@@ -142,7 +142,6 @@ class Driver : public std::enable_shared_from_this<Driver> {
   std::uint64_t unwritten_step_ = 0;  ///< A save that the protocol learns of once it is on disk.
   std::uint64_t known_failures_ = 0;
   std::uint64_t safe_step_ = 0;  ///< As the last crew has left it.
-  bool pauses_at_write_ = false;
   bool has_used_folder_ = false;
   std::optional<Instant> grace_ends_at_;
   disk::Reprieve reprieve_;

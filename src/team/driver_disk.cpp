@@ -114,8 +114,9 @@ Result<> Driver::save_to_disk(Attempt& attempt, Label label, ConstBytes state, L
                   static_cast<std::uint32_t>(view.holders.size()),
                   {{view.duties[self_.value].slot, attempt.staged}}});
   attempt.last_step = saved_step_ = unwritten_step_ = label.step;
-  pauses_at_write_ = member_.wants_pause();
-  return pauses_at_write_ ? pause(view, lock) : Result<>();
+  if (!member_.wants_pause()) return {};
+  member_.pause();
+  return pause(view, lock);
 }
 
 void Driver::tend_disk() {
@@ -131,7 +132,7 @@ void Driver::tend_disk() {
     const Label label{std::exchange(unwritten_step_, 0)};
     host_.store().put(checkpoints.next_shard(),
                       std::make_shared<StoredShard>(StoredShard{{label.step}}));
-    member_.save(label, pauses_at_write_);
+    member_.save(label);
     doze_.rouse();
   } else if (storage_ != Storage::disk && confirmed.label.step > offered_step_ &&
              !confirmed.label.last) {

@@ -23,11 +23,11 @@ void Checkpoints::reset() {
   ready_ = confirmed_ = view().base;
   ready_sequence_ = confirmed_sequence_ = 0;
   ready_children_.clear();
-  repeat_at_ = tell_of_skip_at_ = pause_ends_at_ = never;
-  pause_ = Pause::none;
+  repeat_at_ = tell_of_skip_at_ = never;
+  is_paused_ = false;
   skipped_step_ = 0;
   wanted_repair_ = late_repair_ = Repair::none;
-  mislabelled_ = repair_is_due_ = pause_has_failed_ = allows_change_ = change_is_due_ = false;
+  mislabelled_ = repair_is_due_ = allows_change_ = change_is_due_ = false;
 }
 
 void Checkpoints::start() {
@@ -86,12 +86,8 @@ void Checkpoints::describe(Promise& promise) const {
   for (const auto& [shard, label] : held_) promise.held.push_back(shard);
 }
 
-void Checkpoints::save(Label label, bool pauses) {
+void Checkpoints::save(Label label) {
   ORRERY_INVARIANT(can_save());
-  if (pauses && !label.last) {
-    pause_ = Pause::kept;
-    pause_ends_at_ = environment_.now + environment_.patience / 2;
-  }
   const ShardId shard = next_shard();
   for (const Rank holder : std::span(view().holders[shard.slot]).subspan(1)) {
     environment_.host.send_shard(holder, shard);
@@ -141,10 +137,6 @@ void Checkpoints::hear(Skipped skipped) {
 
 void Checkpoints::tick() {
   if (frozen_) return;
-  if (environment_.now >= pause_ends_at_) {
-    pause_ = Pause::given_up;
-    pause_ends_at_ = never;
-  }
   if (environment_.now >= repeat_at_) report();
   if (environment_.now >= tell_of_skip_at_) tell_of_skip();
 }
@@ -167,10 +159,10 @@ std::vector<ShardId> Checkpoints::shards_of(std::uint32_t sequence) const {
   return shards;
 }
 
-Pause Checkpoints::pause_of_subtree() const {
-  Pause least = duties().slot == no_slot ? Pause::kept : pause_;
-  for (const auto& [child, ready] : ready_children_) least = std::min(least, ready.pause);
-  return least;
+bool Checkpoints::subtree_is_paused() const {
+  return (is_paused_ || duties().slot == no_slot) &&
+         std::ranges::all_of(ready_children_,
+                             [](const auto& child) { return child.second.is_paused; });
 }
 
 void Checkpoints::advance() {
@@ -184,8 +176,7 @@ void Checkpoints::advance() {
 
   repair_is_due_ = wanted_repair_ != Repair::none && !ready_.label.last &&
                    ready_sequence_ > (wanted_repair_ == Repair::urgent ? 1 : view().repair_after);
-  pause_has_failed_ = pause_of_subtree() == Pause::given_up;
-  change_is_due_ = allows_change_ && pause_of_subtree() == Pause::kept;
+  change_is_due_ = allows_change_ && subtree_is_paused();
   if (!change_is_due_ && (!repair_is_due_ || !view().lacks_copies)) confirm();
 }
 
@@ -204,7 +195,7 @@ void Checkpoints::become_ready() {
 
 void Checkpoints::report() {
   environment_.send(parent(),
-                    Ready{ready_sequence_, ready_.label, wanted_repair_, pause_of_subtree()});
+                    Ready{ready_sequence_, ready_.label, wanted_repair_, subtree_is_paused()});
   repeat_at_ = environment_.now + repeat_interval;
 }
 
@@ -235,8 +226,8 @@ void Checkpoints::confirm() {
   confirmed_ = ready_;
   confirmed_sequence_ = ready_sequence_;
   ready_children_.clear();
-  repeat_at_ = tell_of_skip_at_ = pause_ends_at_ = never;
-  pause_ = Pause::none;
+  repeat_at_ = tell_of_skip_at_ = never;
+  is_paused_ = false;
   skipped_step_ = 0;
   // No view is repaired before it has a checkpoint of its own.
   if (confirmed_sequence_ > 1) wanted_repair_ = std::exchange(late_repair_, Repair::none);

@@ -17,7 +17,6 @@
 
 #include <map>
 #include <span>
-#include <utility>
 
 #include "team/protocol/environment.hpp"
 
@@ -53,19 +52,20 @@ class Checkpoints {
   [[nodiscard]] bool repair_is_due() const { return repair_is_due_; }
   /// Whether one has just become whole with all slots paused, while the root allows a change.
   [[nodiscard]] bool change_is_due() const { return change_is_due_; }
-  [[nodiscard]] bool is_paused() const { return !frozen_ && pause_ == Pause::kept; }
+  [[nodiscard]] bool is_paused() const { return !frozen_ && is_paused_; }
   /// Whether it knows of a slot that has saved since the last confirmation.
   [[nodiscard]] bool is_saving() const {
     return !ready_children_.empty() ||
            (!held_.empty() && held_.rbegin()->first.checkpoint > confirmed_.id);
   }
-  /// Tells the root, once, that a slot has tired of its pause.
-  bool take_failed_pause() { return std::exchange(pause_has_failed_, false); }
+  /// For the next checkpoint, which this slot has not saved yet. Its confirmation ends the pause.
+  void pause() { is_paused_ = true; }
+  void end_pause() { is_paused_ = false; }
   void allow_change(bool allows) { allows_change_ = allows; }
   void describe(Promise& promise) const;
 
   /// The host holds `next_shard`.
-  void save(Label label, bool pauses);
+  void save(Label label);
   void shard_arrived(ShardId shard, Label label);
   /// This slot will never save that step. It can save.
   void skip(std::uint64_t step) { hear(Skipped{confirmed_sequence_ + 1, step}); }
@@ -76,7 +76,7 @@ class Checkpoints {
 
   void tick();
   [[nodiscard]] Instant deadline() const {
-    return frozen_ ? never : std::min({repeat_at_, tell_of_skip_at_, pause_ends_at_});
+    return frozen_ ? never : std::min(repeat_at_, tell_of_skip_at_);
   }
 
  private:
@@ -85,7 +85,7 @@ class Checkpoints {
   [[nodiscard]] Rank parent() const { return duties().parent; }
   [[nodiscard]] std::span<const Rank> children() const { return duties().children; }
   [[nodiscard]] std::vector<ShardId> shards_of(std::uint32_t sequence) const;
-  [[nodiscard]] Pause pause_of_subtree() const;
+  [[nodiscard]] bool subtree_is_paused() const;
   void advance();
   void become_ready();
   void report();
@@ -112,10 +112,7 @@ class Checkpoints {
   Repair late_repair_{};  ///< Asked for since the report, so it rides on the next checkpoint.
   bool repair_is_due_ = false;
 
-  Pause pause_ = Pause::none;
-  /// A program may have one slot wait for another between their saves, so a pause must end.
-  Instant pause_ends_at_ = never;
-  bool pause_has_failed_ = false;
+  bool is_paused_ = false;
   bool allows_change_ = false;
   bool change_is_due_ = false;
 };

@@ -72,7 +72,7 @@ auto fields(Hello& it) {
   return std::tie(it.token, it.repair, it.trial);
 }
 auto fields(Ready& it) {
-  return std::tie(it.sequence, it.label, it.repair, it.pause);
+  return std::tie(it.sequence, it.label, it.repair, it.is_paused);
 }
 auto fields(Confirmed& it) {
   return std::tie(it.sequence, it.shard_mebibytes, it.asks_for_trial);
@@ -273,8 +273,7 @@ class Reader {
   static bool is_sound(const Phase& phase) { return phase <= Phase::decide; }
   static bool is_sound(const Ending& outcome) { return outcome <= Ending::folder_unusable; }
   static bool is_sound(const Repair& repair) { return repair <= Repair::urgent; }
-  static bool is_sound(const Pause& pause) { return pause <= Pause::kept; }
-  static bool is_sound(const Alert& alert) { return alert.concern <= Concern::change; }
+  static bool is_sound(const Alert& alert) { return alert.concern <= Concern::failed_pause; }
   static bool is_sound(const SweepReply& reply) { return !reply.path.empty(); }
   static bool is_sound(const Ended& ended) { return ended.outcome != Ending::running; }
   static bool is_sound(const SweepRequest& request) {

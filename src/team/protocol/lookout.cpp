@@ -22,12 +22,10 @@ void Lookout::note_pace(wire::Pace pace, bool is_saving) {
     return environment_.send(duties().parent, std::exchange(gathered_, {}));
   }
   judge_.note(std::exchange(gathered_, {}));
-  if (pause_failed_at_ != never &&
-      (environment_.now - pause_failed_at_) / waits_after_failed_pause < environment_.patience) {
-    return;
-  }
+  if (shuns_pauses()) return;
   const Concern found = is_saving && concern_ == Concern::change ? concern_ : judge_.review();
-  if (found != Concern::none || concern_ != Concern::none) hear(Alert{found});
+  if (found != Concern::none || concern_ != Concern::none)
+    hear(environment_.self.rank, Alert{found});
 }
 
 void Lookout::ask_for_trial() {
@@ -40,11 +38,6 @@ void Lookout::note_trial(wire::Share lost) {
   hear(Paces{.trials = {{environment_.self.rank, lost}}});
 }
 
-void Lookout::note_failed_pause() {
-  pause_failed_at_ = environment_.now;
-  hear(Alert{Concern::none});
-}
-
 void Lookout::hear(Paces paces) {
   if (!environment_.is_participant()) return;
   if (!speaks()) return environment_.send(duties().parent, std::move(paces));
@@ -52,12 +45,26 @@ void Lookout::hear(Paces paces) {
   std::ranges::move(paces.trials, std::back_inserter(gathered_.trials));
 }
 
-void Lookout::hear(Alert alert) {
+void Lookout::hear(Rank from, Alert alert) {
   if (!environment_.is_participant()) return;
-  concern_ = alert.concern;
+  if (alert.concern == Concern::failed_pause) {
+    // Many slots may give up at once.
+    if (shuns_pauses() && environment_.now - pause_failed_at_ < repeat_interval) return;
+    pause_failed_at_ = environment_.now;
+    const Rank parent = duties().parent;
+    if (parent != no_rank && parent != from) environment_.send(parent, alert);
+  }
+  concern_ = shuns_pauses() ? Concern::none : alert.concern;
   alert_lapses_at_ = environment_.now + report_life;
   if (concern_ != Concern::none) ask_for_trial();
-  for (const Rank child : duties().children) environment_.send(child, alert);
+  for (const Rank child : duties().children) {
+    if (child != from) environment_.send(child, alert);
+  }
+}
+
+bool Lookout::shuns_pauses() const {
+  return pause_failed_at_ != never &&
+         (environment_.now - pause_failed_at_) / waits_after_failed_pause < environment_.patience;
 }
 
 const View::Duties& Lookout::duties() const {

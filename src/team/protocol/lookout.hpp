@@ -33,15 +33,15 @@ class Lookout {
   wire::Share take_trial() { return std::exchange(trial_, untried); }
 
   void hear(Paces paces);
-  void hear(Alert alert);
+  void hear(Rank from, Alert alert);
 
-  /// These two are for the root. A pause that has failed is likely to fail again.
   void describe(Promise& promise) { judge_.describe(promise); }
-  void note_failed_pause();
 
  private:
   [[nodiscard]] const View::Duties& duties() const;
   [[nodiscard]] bool speaks() const;
+  /// A pause that has failed is likely to fail again.
+  [[nodiscard]] bool shuns_pauses() const;
 
   Environment& environment_;
   Judge judge_{environment_};

@@ -219,7 +219,7 @@ void Member::tick() {
     if (checkpoints_.confirmed_sequence() > 1) flaps_.note_progress();
     ask_for_repairs();
     release_leavers();
-    if (checkpoints_.take_failed_pause()) lookout_.note_failed_pause();
+    if (checkpoints_.is_paused() && environment_.now >= pause_ends_at_) give_up_pause();
     checkpoints_.allow_change(wants_pause());
     if (checkpoints_.mislabelled() || checkpoints_.incomplete() || checkpoints_.repair_is_due() ||
         checkpoints_.change_is_due()) {
@@ -243,7 +243,8 @@ Instant Member::deadline() const {
   if (outcome_ != Ending::running) return flood_ ? flood_->deadline() : never;
   return std::min({checkpoints_.deadline(), relay_.deadline(), election_.deadline(),
                    proposer_.deadline(), out_of_patience_at(), hello_due_at(), leaves_by_,
-                   probes() ? flaps_.next_probe_at() : never});
+                   probes() ? flaps_.next_probe_at() : never,
+                   checkpoints_.is_paused() ? pause_ends_at_ : never});
 }
 
 bool Member::may_leave() const {
@@ -326,6 +327,11 @@ void Member::hear(Rank from, Leaving leaving) {
 
 void Member::hear(Rank /*from*/, Released /*released*/) {
   has_left_ = is_leaving();
+}
+
+void Member::hear(Rank from, Alert alert) {
+  if (alert.concern == Concern::failed_pause) checkpoints_.end_pause();
+  lookout_.hear(from, alert);
 }
 
 /// The acceptor of Paxos.

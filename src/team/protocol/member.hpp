@@ -50,10 +50,17 @@ class Member {
   [[nodiscard]] bool lingers() const {
     return is_leaving() && !has_left_ && outcome_ == Ending::running;
   }
-  /// A slot that `pauses` does no further work for as long as its checkpoints say `is_paused`.
-  void save(Label label, bool pauses = false) { checkpoints_.save(label, pauses); }
+  void save(Label label) { checkpoints_.save(label); }
   /// Whether the next save should pause, so that a slow machine can be replaced.
   [[nodiscard]] bool wants_pause() const { return lookout_.concern() == Concern::change; }
+  /// Before that save. The slot does no further work for as long as its checkpoints say
+  /// `is_paused`.
+  void pause() {
+    checkpoints_.pause();
+    pause_ends_at_ = environment_.now + environment_.patience / 2;
+  }
+  /// Ends the pause of every slot.
+  void give_up_pause() { hear(environment_.self.rank, Alert{Concern::failed_pause}); }
   /// The host should ask at least once a second, and then give this machine's pace.
   [[nodiscard]] bool wants_pace() const {
     return !revoked() && environment_.is_participant() && lookout_.wants_pace();
@@ -99,7 +106,7 @@ class Member {
   void hear(Rank from, Leaving leaving);
   void hear(Rank from, Released released);
   void hear(Rank /*from*/, Paces paces) { lookout_.hear(std::move(paces)); }
-  void hear(Rank /*from*/, Alert alert) { lookout_.hear(alert); }
+  void hear(Rank from, Alert alert);
 
   /// For a message from a later view. Returns whether it has led to that view, and is dealt with.
   bool learn_from(Rank from, const Message& message);
@@ -156,6 +163,8 @@ class Member {
   bool has_been_member_ = false;
   bool has_left_ = false;
   Instant leaves_by_ = never;
+  /// A program may have one slot wait for another between their saves, so a pause must end.
+  Instant pause_ends_at_ = never;
   std::map<Rank, Token> leavers_;  ///< No failure detector tells of them.
   /// The view in which it first asked for the place that it still lacks, or 0.
   std::uint32_t asked_for_repair_in_ = 0;

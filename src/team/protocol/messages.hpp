@@ -32,11 +32,9 @@ struct Doubt {
 /// urgent. One that may never be granted, as under a lasting cut, is routine.
 enum class Repair : std::uint8_t { none, routine, urgent };
 
-/// Whether slots wait in a save, so that a new view would repeat no step. The least counts.
-enum class Pause : std::uint8_t { given_up, none, kept };
-
-/// What the root of the participants' tree thinks of the machines' speed.
-enum class Concern : std::uint8_t { none, suspicion, change };
+/// What the root of the participants' tree thinks of the machines' speed. The last comes from any
+/// slot.
+enum class Concern : std::uint8_t { none, suspicion, change, failed_pause };
 
 /// In place of the share of its time that a process has lost in a trial.
 inline constexpr wire::Share untried = 0xffff;
@@ -119,7 +117,7 @@ struct Ready {
   std::uint32_t sequence = 0;
   Label label;
   Repair repair{};
-  Pause pause = Pause::none;
+  bool is_paused = false;  ///< Whether all its slots wait in their saves.
 };
 
 /// Both ways along that tree: a slot has gone past that step without saving it. So if the
@@ -158,7 +156,8 @@ struct Paces {
   std::vector<Trial> trials;
 };
 
-/// To the children in that tree, again and again while there is a concern.
+/// To the children in that tree, again and again while there is a concern. News of a failed
+/// pause goes both ways.
 struct Alert {
   Concern concern{};
 };

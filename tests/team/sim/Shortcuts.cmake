@@ -57,8 +57,8 @@ plant(NewcomerAccepts "has two successors" member.cpp "if (environment_.is_membe
       "if (environment_.is_member() || TAKEN) reply.acks")
 plant(DeadSpeakerSilencesItsMachine "for a speaker's fault" proposer.cpp "insert(promise.silent)"
       "insert(TAKEN ? promise.suspects : promise.silent)")
-plant(ChangeWithoutAPause "repeats a step" checkpoints.cpp "pause_of_subtree() == Pause::kept"
-      "(pause_of_subtree() == Pause::kept || TAKEN)")
+plant(ChangeWithoutAPause "repeats a step" checkpoints.cpp "&& subtree_is_paused()"
+      "&& (subtree_is_paused() || TAKEN)")
 plant(ChangeWithoutStrikes "the team flaps" judge.cpp "strike(from, to);" "if (!TAKEN) strike(from, to);")
 plant(MoreWorkIsAFault "a sound machine is replaced" judge.cpp "if (laggard.is_fault_of_machine())"
       "if (laggard.is_fault_of_machine() || TAKEN)")

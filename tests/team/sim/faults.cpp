@@ -254,7 +254,7 @@ void Faults::observe(const Process& sender, Rank to, const Message& message) {
     }
   }
   const auto* ready = std::get_if<Ready>(&message.body);
-  if (ready != nullptr && ready->pause == Pause::kept && sender.member().wants_pause() &&
+  if (ready != nullptr && ready->is_paused && sender.member().wants_pause() &&
       world_.random.one_in(2 * world_.size())) {
     strike_amid_change({static_cast<int>(world_.random.below(world_.size()))});
   }

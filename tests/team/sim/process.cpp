@@ -162,7 +162,8 @@ void Process::run_program() {
   shards_[member_.checkpoints().next_shard()] = label;
   world_.checker.saved(*this, label);
   is_paused_ = member_.wants_pause() && !label.last;
-  member_.save(label, is_paused_);
+  if (is_paused_) member_.pause();
+  member_.save(label);
   // A slot can save only after all have saved before, just as with the results of `agree`.
   const Agreement agreement{member_.view()->number, label.step};
   world_.checker.recorded(*this, agreement);

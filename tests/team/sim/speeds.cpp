@@ -9,6 +9,8 @@ namespace {
 
 constexpr double loss = 0.6;
 constexpr double heavy_work = 2;
+/// Each waits for up to a `poll_interval`, and the checker allows a save only a few seconds.
+constexpr Slot slots_in_turn = 6;
 /// Beside two steps.
 constexpr Duration time_to_replace = 15s;
 /// In a job of 150 s. One change every 10 s would be possible.
@@ -69,13 +71,16 @@ wire::Share Speeds::trial_on(int machine) const {
 
 bool Speeds::holds_back(const Process& process, std::uint64_t step) const {
   const View& view = *process.member().view();
-  if (!saves_in_turn_ || view.duties[process.rank().value].slot == 0) return false;
-  return last_steps_.at(view.number) <= step;
+  const Slot slot = view.duties[process.rank().value].slot;
+  if (!saves_in_turn_ || slot == 0 || slot >= slots_in_turn) return false;
+  const auto before = steps_of_slots_.find({view.number, slot - 1});
+  return before == steps_of_slots_.end() || before->second <= step;
 }
 
 void Speeds::began_step(const Process& process, std::uint64_t step) {
   const View& view = *process.member().view();
   last_steps_[view.number] = std::max(last_steps_[view.number], step);
+  steps_of_slots_[{view.number, view.duties[process.rank().value].slot}] = step;
   if (view.duties[process.rank().value].slot == 0) check_is_timely(view);
 }
 

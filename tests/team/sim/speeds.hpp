@@ -24,7 +24,8 @@ class Speeds {
   /// As the agent of a machine would measure it in that view.
   [[nodiscard]] wire::Pace pace_of(int machine, const View& view) const;
   [[nodiscard]] wire::Share trial_on(int machine) const;
-  /// Whether the program has that process wait with its save until slot 0 has gone on from its own.
+  /// Whether the program has that process wait with its save until the slot before has gone on from
+  /// its own.
   [[nodiscard]] bool holds_back(const Process& process, std::uint64_t step) const;
 
   void began_step(const Process& process, std::uint64_t step);
@@ -45,6 +46,7 @@ class Speeds {
   bool has_other_faults_ = false;
   SharedView last_view_;
   std::map<std::uint32_t, std::uint64_t> last_steps_;  ///< By view, the latest that any has begun.
+  std::map<std::pair<std::uint32_t, Slot>, std::uint64_t> steps_of_slots_;  ///< Likewise for each.
   int changes_ = 0;
 };
 
