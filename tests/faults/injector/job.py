@@ -207,7 +207,7 @@ class Job:
         share = len(self.cores) // len(self.machines) if self.pinned else 0
         if not self.spare_cores:
             share = min(share, self.ranks_per_machine)
-        return ",".join(map(str, self.cores[machine.index * share :][:share] or self.cores))
+        return ",".join(map(str, self.cores[machine.index * share:][:share] or self.cores))
 
     def _launch(self, machine, options, prefix=()):
         prefix = ["taskset", "--cpu-list", self.cores_of(machine), *prefix]

@@ -52,7 +52,10 @@ World::World(std::uint64_t seed, const Options& options) : timeline(seed, option
   founding = View::founding(std::move(machines));
   current_.resize(size());
   for (Rank rank; rank.value < size(); ++rank.value) start_process(rank);
-  if (options.costs || options.slow) return;
+  if (!options.costs && !options.slow) plan_faults(seed, options);
+}
+
+void World::plan_faults(std::uint64_t seed, const Options& options) {
   if (options.duels) {
     duels_ = true;
     last_step = 1000;

@@ -68,6 +68,7 @@ class World {
   std::optional<Speeds> speeds;
 
  private:
+  void plan_faults(std::uint64_t seed, const Options& options);
   void plan_slow_machines(bool is_metered);
   void finish_transfer(Process& from, Process& to, ShardId shard, std::uint32_t view);
 
