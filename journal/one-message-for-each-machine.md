@@ -62,6 +62,7 @@ The votes, the quorum and the rule for the base are unchanged. Two rules are new
 
 - **A dead speaker could have cost its whole machine.** The leader took any member's word that a machine was silent, and one suspect on it counted as that word. With its speaker dead, nobody on the machine answers at first. This was found by reading, and the simulation shows it as `DeadSpeakerSilencesItsMachine`. A promise now says which machines are wholly silent.
 - **The ordinary faults seldom reach these rules.** They showed `DecideAdoptsAnyProposal` once in 20,000 seeds. The first `--duels` had only false suspicions and random kills, and were no better. With the aimed kills it shows four times in 1,320.
+- **Two shortcuts took thousands of duels to show,** `SpeakerAcceptsForAll` and `NewcomerAccepts`: 17 and 6 s for one violation each. `--acceptors` loses all messages in flight once a view is chosen, and kills those who have accepted it, as far as a quorum remains. It shows each four times, within 18 and 142 seeds.
 - **Views came by the thousand in a second,** in about one of 4,000 seeds of two machines, while a member still suspected a neighbour that had restarted. No plan avoids a path within a machine. The loop was old, but a prepare that overtook its decide used to cost 100 ms, and is now kept until the view is known.
   No check noticed: a sweep of seeds just never ended. A leader now waits for such a suspicion to pass, and the checker limits the views in a second.
 - **The first `SpeakerAcceptsForAll` was never caught.** It still passed the accept on, so nearly all of its votes came true.
