@@ -12,6 +12,7 @@ void Lookout::reset() {
 }
 
 bool Lookout::wants_pace() const {
+  if (environment_.is_stateless) return false;  // It has no save at which to change.
   return environment_.view->has_idle_machine && speaks() && environment_.now >= report_at_;
 }
 
