@@ -96,7 +96,8 @@ Result<> check(const Group& group, const Cells& cells, std::uint64_t step) {
   });
 }
 
-/// Computes for `work` milliseconds, or twice that in the `heavy` slot, and sends `block` bytes to all.
+/// Computes for `work` milliseconds, or twice that in the `heavy` slot, and sends `block` bytes to
+/// all.
 Result<> work(const Group& group) {
   const auto ran = [] {
     timespec time{};

@@ -191,7 +191,8 @@ Verdict find_laggards(Machines machines) {
   if (norm.waiting < notable_share) return {norm.waiting};
 
   std::vector<Laggard> found;
-  const double usual_stolen = fraction(typical(at_work(machines, machines), &wire::Pace::stolen, Sound::is_low));
+  const double usual_stolen =
+      fraction(typical(at_work(machines, machines), &wire::Pace::stolen, Sound::is_low));
   for (std::size_t index = 0; const wire::Pace& machine : machines) {
     std::vector<Laggard> own = judge_ranks(machine, norm);
     // Such a machine's transfers are slow too, so its ranks may wait as long as any.

@@ -84,7 +84,8 @@ std::map<int, double> Judge::find_losses() const {
     if (loss == losses.end() || laggard.cause == core::Laggard::Cause::interrupts) continue;
     // A link's share is that of just one of the machine's links, which may be used in turn.
     const double least = laggard.cause == core::Laggard::Cause::link ? loss_worth_a_change : 0;
-    if (laggard.is_fault_of_machine()) loss->second = std::max({loss->second, laggard.share, least});
+    if (laggard.is_fault_of_machine())
+      loss->second = std::max({loss->second, laggard.share, least});
   }
   return much_above_typical(std::move(losses));
 }

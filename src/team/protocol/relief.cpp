@@ -55,8 +55,8 @@ std::vector<Rank> slow_among(const View& view, const Promises& promises, const S
   return slow;
 }
 
-std::vector<Relief> relieve(const View& view, std::span<Location> owners, std::span<Location> spares,
-                            const Promises& promises) {
+std::vector<Relief> relieve(const View& view, std::span<Location> owners,
+                            std::span<Location> spares, const Promises& promises) {
   const auto asker =
       std::ranges::find_if(promises, [](const auto& entry) { return !entry.second.slow.empty(); });
   if (asker == promises.end()) return {};
