@@ -1,5 +1,7 @@
 #include "agent/network_driver.hpp"
 
+#include "ipc/page_changes.hpp"
+
 namespace orrery::agent {
 
 NetworkDriver::NetworkDriver(std::unique_ptr<net::Backend> backend, core::Engine& engine,
@@ -32,6 +34,7 @@ void NetworkDriver::on_event(const net::Event& event) {
     case Kind::lane_damaged: return engine_.lane_was_damaged(machine);
     case Kind::ended:
     case Kind::broke: return engine_.connection_broke(machine);
+    case Kind::opened: return engine_.slice_opened(machine, {event.number}, event.opening);
     case Kind::sent: return engine_.slice_sent(machine, event.number);
     case Kind::landed:
       return engine_.slice_landed(machine, {event.number}, event.cause, event.source_registered);
@@ -57,6 +60,11 @@ void NetworkDriver::hand_over(const Descriptor& socket, const wire::Greeting& gr
   engine_.direct_connected(greeting, dialled, [&](core::SessionId session, std::uint64_t serial) {
     return sessions_[session].hand_over(serial, std::array{socket.get()});
   });
+}
+
+std::uint64_t NetworkDriver::page_changes(core::SessionId session, wire::Extent memory) {
+  const ipc::RankMemory& rank = sessions_[session].memory;
+  return ipc::PageChanges(rank.arena()->bytes()).within(memory, rank.arena_address());
 }
 
 net::SliceEnd NetworkDriver::end_of(const core::SliceJob& job) {

@@ -52,6 +52,7 @@ class NetworkDriver final : net::Listener, net::Client {
   wire::Greeting lane_greeting(wire::MachineId machine) override {
     return engine_.bulk_greeting(machine);
   }
+  std::uint64_t page_changes(core::SessionId session, wire::Extent memory) override;
   net::SliceEnd end_of(const core::SliceJob& job) override;
   bool wants_bytes(wire::MachineId machine) override {
     return !streams_.has_unread_frames(machine);

@@ -189,7 +189,11 @@ class Engine final : LinkObserver {
     require_lock();
     responder_.sent(machine, slice_ack);
   }
-  /// A slice for which `Network::still_stores` was true has left its target's memory alone.
+  void slice_opened(wire::MachineId machine, wire::SliceId slice, Opening opening) {
+    require_lock();
+    puller_.opened(directory_[machine], slice, opening);
+  }
+  /// A slice that was stranded or being revoked has left its target's memory alone.
   void slice_released(wire::MachineId /*machine*/, wire::SliceId slice) {
     require_lock();
     if (Endpoint* target = puller_.released(slice)) lifecycle_.note_landing(*target);

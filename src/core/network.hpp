@@ -2,14 +2,20 @@
 // machine, and bulk transfers between the ranks' memories. The backends are in src/net.
 //
 // A bulk transfer is cut into slices, and its receiver drives it, whether it is a message, a read
-// or a write. The target opens a buffer under a SliceId, and the source writes to that id:
+// or a write. The target opens a buffer under a remote key, and the source writes with that key:
 //
 //   target                                       source
 //   register_memory, expect_slice
-//        |------ fetch, in the control stream ----->|
+//   Engine::slice_opened, unless open at once
+//        |--- fetch and remote key, in the stream ->|
 //        |                                       register_memory, send_slice
 //        |<============ the bytes, on a lane =======|
 //   Engine::slice_landed                         Engine::slice_sent
+//
+// A card honours a remote key until it is revoked, even while its agent is paused. So the network
+// revokes it before it reports the slice as landed, and the core ends no transfer with a slice that
+// `is_being_revoked`. Slices that are guarded or not registered land in the network's own buffers,
+// and only a running agent stores them.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -31,6 +37,19 @@ using MemoryKeys = absl::InlinedVector<MemoryKey, wire::slice_limit / mebibyte +
 /// A range is registered for the slices of transfers, or as a region that a rank exposes.
 enum class MemoryUse : std::uint8_t { slices, region };
 
+enum class KeyState : std::uint8_t {
+  pending,  ///< Its registration is under way, and may yet fail.
+  ready,
+  /// Its registration has failed, it lacks the rights, or the rank has other pages there by now.
+  unusable,
+};
+
+/// How the target's end of a slice can be written to.
+struct Opening {
+  wire::RemoteKey key;
+  bool registered = false;  ///< False if it will be copied, as after a registration has failed.
+};
+
 /// One end of a slice.
 struct SliceJob {
   wire::SliceId slice;
@@ -41,6 +60,8 @@ struct SliceJob {
   /// If so, `keys` cover the memory. If not, the network copies it through a buffer of its own.
   bool registered = false;
   MemoryKeys keys;
+  /// For the source's end: the key of the target's opening.
+  wire::RemoteKey remote_key;
   /// For the source's end: whether the network may go on reading the memory after `slice_sent`,
   /// until the slice has landed or the machine is disconnected.
   bool may_lend = false;
@@ -102,26 +123,27 @@ class Network {
   /// How much the control connection took. If not all, `Engine::writable` follows.
   virtual std::size_t transmit(wire::MachineId machine, ByteView bytes) = 0;
   /// Ends the control connection, any dial and all bulk lanes, and drops their slice jobs. On
-  /// return, none of those touches memory any more, unless it is stranded. Their events may
+  /// return, none of those touches memory any more, unless it is stranded or being revoked. Their events may
   /// still arrive.
   virtual void disconnect(wire::MachineId machine) = 0;
 
   // Registration. The core keeps the sum of all ranges within the pin budget.
 
-  /// Returns nothing if the range can't be registered. A slice is then copied, and a region is
-  /// refused. The key stands for the addresses, whichever pages the rank maps there later.
+  /// Begins to pin the pages that lie there now. Returns nothing if it is clear at once that they
+  /// can't be, as when the agent doesn't map them. Their slices are then copied.
   virtual std::optional<MemoryKey> register_memory(SessionId session, wire::Extent memory,
-                                                   MemoryUse use) = 0;
-  /// Whether a region's registration has completed. The engine is flushed when it does. A slice
-  /// may be posted before its own has completed, and then waits in the network.
-  virtual bool is_ready(MemoryKey /*key*/) { return true; }
-  /// Every slice with this key has been reported, dropped or said to be stuck by now.
+                                                   MemoryUse use, Access rights) = 0;
+  /// The core asks before each slice. The engine is flushed when a region's key stops pending. A
+  /// slice may be posted with a pending key: it waits in the network, and is copied if that fails.
+  virtual KeyState state_of(MemoryKey /*key*/, Access /*needed*/) { return KeyState::ready; }
+  /// Every slice with this key has been reported, revoked, stranded or said to be stuck by now.
   virtual void deregister_memory(MemoryKey key) = 0;
 
   // Bulk transfers.
 
-  /// Leads to `Engine::slice_landed`. Slices that nobody expects are thrown away.
-  virtual void expect_slice(wire::MachineId machine, const SliceJob& job) = 0;
+  /// Leads to `Engine::slice_landed`, and first to `Engine::slice_opened` if it returns nothing.
+  /// A slice that comes with any other key than its opening's touches no memory.
+  virtual std::optional<Opening> expect_slice(wire::MachineId machine, const SliceJob& job) = 0;
   /// Leads to `Engine::slice_sent`. For this machine itself, it is a copy into the expected slice.
   virtual void send_slice(wire::MachineId machine, const SliceJob& job) = 0;
   /// A hint that slices for this machine, which is connected, will soon follow.
@@ -132,9 +154,12 @@ class Network {
 
   // Cancelling a slice.
 
-  /// The source has refused an expected slice.
+  /// The source has refused an expected slice, whose remote key is now revoked.
   virtual void forget_slice(wire::MachineId machine, wire::SliceId slice) = 0;
-  /// Has an expected slice thrown away if it comes. False, with nothing done, if it has begun to
+  /// Asked straight after that, and after `disconnect`. If true, the card may still store the
+  /// slice, and `Engine::slice_released` follows as soon as it can't, whatever the peer does.
+  virtual bool is_being_revoked(wire::SliceId /*slice*/) { return false; }
+  /// Has a guarded slice thrown away if it comes. False, with nothing done, if it has begun to
   /// land.
   virtual bool discard_slice(wire::MachineId /*machine*/, wire::SliceId /*slice*/) { return false; }
   /// Gives up an expected slice from this machine itself, wherever it has got to. On return, it

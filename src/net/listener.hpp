@@ -23,9 +23,10 @@ struct Event {
     lane_damaged,    ///< A checksum of a lane has failed, and `broke` follows.
     ended,           ///< The other side has ended the stream. This may repeat until `disconnect`.
     broke,           ///< The stream, a dial or a lane has failed in another way.
+    opened,          ///< An expected slice can be written to now.
     sent,            ///< The source's end of a slice has let go of its memory.
     landed,          ///< An expected slice is in place, or has failed for `cause`.
-    released,        ///< A stranded target has let go of its memory.
+    released,        ///< A stranded or revoked target has let go of its memory.
     stuck,           ///< A copy within this machine waits for a page. It will still land.
   };
 
@@ -35,6 +36,7 @@ struct Event {
   Cause cause = Cause::none;
   bool source_registered = false;
   Instant carried_at{};  ///< When a throttle will have let the slice's last byte in.
+  core::Opening opening;
 };
 
 class Listener {
@@ -69,6 +71,8 @@ class Client {
   virtual Duration round_trip_to(wire::MachineId machine) = 0;
   /// Returns what a new lane must say, to belong to the present control connection.
   virtual wire::Greeting lane_greeting(wire::MachineId machine) = 0;
+  /// A count that has grown whenever the rank has given up pages of its allocator in that range.
+  virtual std::uint64_t page_changes(core::SessionId session, wire::Extent memory) = 0;
   /// Returns the way into the memory of the job's rank.
   virtual SliceEnd end_of(const core::SliceJob& job) = 0;
 

@@ -11,6 +11,8 @@ namespace orrery::wire {
 using SequenceNumber = Strong<struct SequenceKind, std::uint64_t>;
 /// Chosen by the puller, and never used twice.
 using SliceId = Strong<struct SliceKind, std::uint64_t>;
+/// What a card must show to write one slice into another machine. Only the network reads it.
+using RemoteKey = Strong<struct RemoteKeyKind, std::uint64_t>;
 /// Counts a slot's restarts and stops. A frame for another life than the present one is refused.
 using Life = Strong<struct LifeKind, std::uint16_t>;
 
@@ -207,6 +209,7 @@ struct FetchFrame {
   std::uint32_t transfers = 0;
   /// From `offset` to the end of the whole transfer, which fails untouched if out of bounds.
   std::uint64_t reach = 0;
+  RemoteKey remote_key;  ///< For a slice on a lane.
 };
 
 /// A source's probe stands in for a slice, and is answered at once.

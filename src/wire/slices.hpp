@@ -25,6 +25,7 @@ struct SliceHeader {
   SliceId slice;
   std::uint32_t length = 0;
   std::uint32_t registered = 0;  ///< Whether the source is.
+  RemoteKey remote_key;          ///< As in the fetch.
 };
 
 /// Unless it is `intact`, a slice's bytes only keep the lane in step.

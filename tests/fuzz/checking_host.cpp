@@ -169,10 +169,11 @@ void CheckingHost::send_slice(wire::MachineId machine, const core::SliceJob& job
   connections[machine].sending.push_back(job);
 }
 
-void CheckingHost::expect_slice(wire::MachineId machine, const core::SliceJob& job) {
+std::optional<core::Opening> CheckingHost::expect_slice(wire::MachineId machine, const core::SliceJob& job) {
   check(job.session, job.memory, Access::write);
   ORRERY_INVARIANT(registrations_.allow(job));
   connections[machine].expected.push_back(job);
+  return core::Opening{.registered = job.registered};
 }
 
 void CheckingHost::forget_slice(wire::MachineId machine, wire::SliceId slice) {

@@ -60,16 +60,39 @@ class Conformance : public testing::TestWithParam<std::tuple<std::size_t, bool>>
                        .memory = {test::address_of(part(buffer, slice).data()), slice_bytes},
                        .registered = slice % 2 == 1};
     if (job.registered)
-      job.keys = {machine->register_memory({}, job.memory, core::MemoryUse::slices).value()};
+      job.keys = {machine->register_memory({}, job.memory, core::MemoryUse::slices, Access::read_write).value()};
     return job;
   }
   static ByteView part(ByteView buffer, std::uint64_t slice) {
     return buffer.subspan((slice - 1) * slice_bytes, slice_bytes);
   }
 
-  void transfer(Machine& to, const core::SliceJob& read, const core::SliceJob& written) {
-    to->expect_slice(a.self.machine, written);
+  /// Returns once the target can be written to, with the key for that.
+  wire::RemoteKey open(Machine& to, const core::SliceJob& written) {
+    if (const auto opening = to->expect_slice(a.self.machine, written)) return opening->key;
+    const auto find = [&] {
+      return std::ranges::find_if(to.events, [&](const Event& event) {
+        return event.kind == Kind::opened && event.number == written.slice.value;
+      });
+    };
+    EXPECT_TRUE(run_until([&] { return find() != to.events.end(); }));
+    return find() != to.events.end() ? find()->opening.key : wire::RemoteKey{};
+  }
+  void send(Machine& to, core::SliceJob read, wire::RemoteKey key) {
+    read.remote_key = key;
     a->send_slice(to.self.machine, read);
+  }
+  /// For a slice that has just been forgotten, or has lost its connection.
+  void await_revocation(wire::SliceId slice) {
+    const std::size_t before = b.count(Kind::released);
+    if (!b->is_being_revoked(slice)) return;
+    EXPECT_TRUE(run_until([&] { return b.count(Kind::released) > before; }));
+    EXPECT_FALSE(b->is_being_revoked(slice));
+  }
+  [[nodiscard]] bool is_a_card() const { return settings.network != NetworkName::native; }
+
+  void transfer(Machine& to, const core::SliceJob& read, const core::SliceJob& written) {
+    send(to, read, open(to, written));
   }
   void transfer(Machine& to, std::uint64_t slice) {
     transfer(to, job(a, source, slice), job(to, target, slice));
@@ -163,8 +186,8 @@ TEST_P(Conformance, AMachineCopiesToItselfWithNoConnection) {
 TEST_P(Conformance, OneKeyServesAllSlicesOfARegion) {
   connect();
   const wire::Extent region{test::address_of(target.data()), target.size()};
-  const core::MemoryKey key = b->register_memory({}, region, core::MemoryUse::region).value();
-  ASSERT_TRUE(run_until([&] { return b->is_ready(key); }));
+  const core::MemoryKey key = b->register_memory({}, region, core::MemoryUse::region, Access::write).value();
+  ASSERT_TRUE(run_until([&] { return b->state_of(key, Access::write) == core::KeyState::ready; }));
   for (std::uint64_t slice = 1; slice <= slice_count; ++slice) {
     transfer(b, job(a, source, slice),
              {.slice = {slice},
@@ -186,7 +209,7 @@ TEST_P(Conformance, TheWholePinBudgetCanBeRegisteredAgainAndAgain) {
   for (const auto use :
        {core::MemoryUse::region, core::MemoryUse::slices, core::MemoryUse::region}) {
     const auto key =
-        machine->register_memory({}, {test::address_of(target.data()), target.size()}, use);
+        machine->register_memory({}, {test::address_of(target.data()), target.size()}, use, Access::read_write);
     ASSERT_TRUE(key);
     machine->deregister_memory(*key);
   }
@@ -211,11 +234,11 @@ TEST_P(Conformance, ABadBufferFailsItsOwnSliceOnly) {
 
 TEST_P(Conformance, ACancelledOrUnexpectedSliceTouchesNothing) {
   connect();
-  b->expect_slice(b.other, job(b, target, 1));
-  b->expect_slice(b.other, job(b, target, 2));
+  const std::array keys{open(b, job(b, target, 1)), open(b, job(b, target, 2)), wire::RemoteKey{}};
   b->forget_slice(b.other, {1});
+  await_revocation({1});
   const bool discarded = b->discard_slice(b.other, {2});
-  for (const std::uint64_t slice : {1, 2, 3}) a->send_slice(a.other, job(a, source, slice));
+  for (const std::uint64_t slice : {1, 2, 3}) send(b, job(a, source, slice), keys.at(slice - 1));
   await_slices(b, 3, discarded ? 0 : 1);
   transfer(b, 4);
   await_slices(b, 4, discarded ? 1 : 2);
@@ -226,23 +249,74 @@ TEST_P(Conformance, ACancelledOrUnexpectedSliceTouchesNothing) {
 
 TEST_P(Conformance, ANewConnectionInheritsNothingFromTheLast) {
   connect();
-  b->expect_slice(b.other, job(b, target, 1));
+  const wire::RemoteKey old_key = open(b, job(b, target, 1));
   transmit_all(a, ByteView{source}.first(100));
   b.run_round();
   b->disconnect(b.other);
   EXPECT_FALSE(b->still_stores({1}));
+  await_revocation({1});
   ASSERT_TRUE(run_until([&] { return a.has_lost_connection(); }));
   a->disconnect(a.other);
 
   connect();
   const ByteView bytes = ByteView{source}.last(50);
   transmit_all(a, bytes);
-  a->send_slice(a.other, job(a, source, 1));
+  send(b, job(a, source, 1), old_key);
   transfer(b, 2);
   await_slices(b, 2, 1);
   ASSERT_TRUE(run_until([&] { return b.stream.size() >= bytes.size(); }));
   EXPECT_TRUE(std::ranges::equal(b.stream, bytes));
   EXPECT_TRUE(is_untouched(1) && has_arrived(2));
+}
+
+TEST_P(Conformance, AWrongRemoteKeyTouchesNothingAndCostsOnlyTheConnection) {
+  connect();
+  const wire::RemoteKey key = open(b, job(b, target, 1));
+  send(b, job(a, source, 1), {key.value + 1});
+  ASSERT_TRUE(run_until([&] { return a.has_lost_connection() || b.has_lost_connection(); }));
+  EXPECT_EQ(b.count(Kind::landed), 0);
+  a->disconnect(a.other);
+  b->disconnect(b.other);
+  await_revocation({1});
+  connect();
+  transfer(b, 3);
+  EXPECT_EQ(await_slices(b, 1, 1)[3], Cause::none);
+  EXPECT_TRUE(is_untouched(1) && has_arrived(3));
+}
+
+TEST_P(Conformance, OnlyASliceThatACardCanStoreWaitsForItsRevocation) {
+  connect();
+  core::SliceJob guarded = job(b, target, 3);
+  guarded.guarded = true;
+  for (const core::SliceJob& end : {job(b, target, 1), job(b, target, 2), guarded}) open(b, end);
+  b->disconnect(b.other);
+  EXPECT_EQ(b->is_being_revoked({1}), is_a_card());
+  EXPECT_FALSE(b->is_being_revoked({2}) || b->is_being_revoked({3}));
+  await_revocation({1});
+}
+
+TEST_P(Conformance, ACardsKeyTakesTimeAndHasRights) {
+  const wire::Extent memory{test::address_of(b.arena().data()), mebibyte};
+  const core::MemoryKey key =
+      b->register_memory({}, memory, core::MemoryUse::slices, Access::read).value();
+  EXPECT_EQ(b->state_of(key, Access::read) == core::KeyState::pending, is_a_card());
+  EXPECT_EQ(b->state_of(key, Access::write) == core::KeyState::unusable, is_a_card());
+  b->deregister_memory(key);
+}
+
+TEST_P(Conformance, ACardsKeyIsUnusableOnceOneOfItsPagesHasBeenFreed) {
+  const auto key_at = [&](std::uint64_t offset) {
+    const wire::Extent memory{test::address_of(&b.arena()[offset]), mebibyte};
+    return b->register_memory({}, memory, core::MemoryUse::slices, Access::read).value();
+  };
+  const auto is_usable = [&](core::MemoryKey key) {
+    return b->state_of(key, Access::read) != core::KeyState::unusable;
+  };
+  const core::MemoryKey freed = key_at(mebibyte);
+  const core::MemoryKey kept = key_at(2 * mebibyte);
+  b.free_pages(2 * mebibyte - page_bytes, page_bytes);
+  EXPECT_EQ(is_usable(freed), !is_a_card());
+  EXPECT_TRUE(is_usable(kept) && is_usable(key_at(mebibyte)));
 }
 
 std::string name_of(const testing::TestParamInfo<Conformance::ParamType>& info) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "ipc/own_memory.hpp"
+#include "ipc/page_changes.hpp"
 #include "net/backend.hpp"
 #include "net/bulk/bulk_lanes.hpp"
 
@@ -54,6 +55,13 @@ class Machine final : Listener, Client {
     return count(Event::Kind::ended) + count(Event::Kind::broke) > 0;
   }
 
+  [[nodiscard]] ByteSpan arena() const { return own_.arena.bytes(); }
+  /// As the allocator does when that part of the arena is freed.
+  void free_pages(std::uint64_t offset, std::uint64_t length) const {
+    EXPECT_EQ(::madvise(&arena()[offset], length, MADV_REMOVE), 0);
+    ipc::PageChanges(arena()).note(offset, length);
+  }
+
   const wire::MachineId other;
   wire::AgentId self;
   wire::AgentId peer;
@@ -92,6 +100,9 @@ class Machine final : Listener, Client {
   void note_lack_of_descriptors() override {}
   wire::Greeting lane_greeting(wire::MachineId /*machine*/) override {
     return greeting(wire::Purpose::bulk);
+  }
+  std::uint64_t page_changes(core::SessionId /*session*/, wire::Extent memory) override {
+    return ipc::PageChanges(memory_.arena()->bytes()).within(memory, memory_.arena_address());
   }
   SliceEnd end_of(const core::SliceJob& job) override { return {job, &memory_}; }
   bool wants_bytes(wire::MachineId /*machine*/) override { return reads; }

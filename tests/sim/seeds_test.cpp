@@ -20,7 +20,7 @@ void expect_promises_kept(const TrialPlan& plan) {
       << (plan.flaps ? " --flaps" : "") << (plan.leavers ? " --leavers" : "")
       << (plan.piles ? " --piles" : "") << (plan.addresses ? " --addresses" : "")
       << (plan.pairs ? " --pairs" : "") << (plan.direct ? " --direct" : "")
-      << (plan.suspensions ? " --suspensions" : "");
+      << (plan.suspensions ? " --suspensions" : "") << (plan.cards ? " --cards" : "");
 }
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
@@ -60,6 +60,16 @@ TEST(Simulation, TheShortestErrorDeadlineKeepsThePromises) {
 TEST(Simulation, TheLongestErrorDeadlineKeepsThePromises) {
   for (std::uint64_t seed = 0; seed < large_seeds; ++seed) {
     expect_promises_kept({.seed = seed, .machines = 3, .error_deadline = 3600});
+  }
+}
+
+TEST(Simulation, CardsKeepThePromises) {
+  for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
+    expect_promises_kept({.seed = seed,
+                          .stops = seed % 4 == 1,
+                          .flaps = seed % 4 == 2,
+                          .leavers = seed % 4 == 3,
+                          .cards = true});
   }
 }
 

@@ -26,6 +26,7 @@ int main(int count, char** arguments) {
   app.add_flag("--pairs", plan.pairs, "give neighbours pair rings, and favour their messages");
   app.add_flag("--direct", plan.direct, "give pairs direct connections, and favour their messages");
   app.add_flag("--suspensions", plan.suspensions, "favour suspensions of the whole job");
+  app.add_flag("--cards", plan.cards, "give slices the rules of a real card");
   app.add_flag("--verbose", plan.verbose, "print every event");
   CLI11_PARSE(app, count, arguments);
 

@@ -189,7 +189,7 @@ void Responder::note_stuck(wire::SliceId slice) {
 }
 
 void Responder::unpin(Source& source) {
-  if (std::exchange(source.pinned, false)) pins_.unpin(*source.owner->session, source.memory);
+  pins_.unpin(std::exchange(source.pins, {}));
 }
 
 tl::expected<Responder::Source, Cause> Responder::borrow(Machine& machine,
@@ -218,7 +218,7 @@ void Responder::make_local(Source& source) {
 }
 
 void Responder::give_back(const Source& source) {
-  if (source.pinned) pins_.unpin(*source.owner->session, source.memory);
+  pins_.unpin(source.pins);
   if (source.operation != no_index) {
     sender_.give_back(source.operation, source.is_local);
   } else {
@@ -232,13 +232,12 @@ void Responder::send_on_lane(Machine& machine, const wire::FetchFrame& frame, So
                .session = *source.owner->session,
                .memory = source.memory,
                .registered = frame.protocol == Protocol::pull,
+               .remote_key = frame.remote_key,
                .may_lend = will_be_confirmed(machine, frame) && source.operation != no_index,
                .is_constant = source.operation != no_index};
-  // A region is registered for as long as it is exposed.
-  if (job.registered && source.operation != no_index) {
-    source.pinned = pins_.pin(job);
-  } else if (job.registered) {
-    job.keys = {regions_.memory_key(source.key)};
+  if (job.registered) {
+    source.pins = source.operation != no_index ? pins_.pin(job, Access::read)
+                                               : regions_.pin(source.key, job, Access::read);
   }
   source.slice = frame.slice;
   on_lanes_[machine.id].emplace(job.slice_ack, source);

@@ -56,7 +56,7 @@ class Responder final : CopyClient {
     wire::Extent memory;
     PoolIndex operation = no_index;
     Key key;
-    bool pinned = false;
+    Pins pins;
     bool is_local = false;  ///< Whether only this machine's memory keeps it, and no connection.
     wire::SliceId slice;    ///< Set once it is on a lane.
   };

@@ -4,50 +4,59 @@
 
 namespace orrery::core {
 
-bool PinCache::pin(SliceJob& job) {
+Pins PinCache::pin(SliceJob& job, Access rights) {
+  Pins pins;
   // While a region waits for room, pins that overlap in time would keep their chunks for ever.
   job.registered = make_room(0, reserved_bytes_);
   for (std::uint64_t done = 0; job.registered && done < job.memory.length;) {
     const std::uint64_t address = job.memory.address + done;
-    if (const auto key = pin_chunk({job.session.value, address / chunk_bytes})) {
-      job.keys.push_back(*key);
+    if (const auto chunk = pin_chunk({job.session.value, address / chunk_bytes}, rights)) {
+      pins.chunks.at(pins.count++) = *chunk;
+      job.keys.push_back(chunks_[*chunk].key);
       done += chunk_bytes - address % chunk_bytes;
     } else {
-      unpin(job.session, job.memory.part(0, done));
+      unpin(std::exchange(pins, {}));
       job.keys.clear();
       job.registered = false;
     }
   }
-  return job.registered;
+  return pins;
 }
 
-std::optional<MemoryKey> PinCache::pin_chunk(ChunkName name) {
+std::optional<PoolIndex> PinCache::pin_chunk(ChunkName name, Access rights) {
   if (const auto cached = by_name_.find(name); cached != by_name_.end()) {
-    if (chunks_[cached->second].pins++ == 0) idle_.remove(cached->second);
-    ++environment_.statistics.registration_hits;
-    return chunks_[cached->second].key;
+    const PoolIndex index = cached->second;
+    Chunk& chunk = chunks_[index];
+    if (environment_.network.state_of(chunk.key, rights) != KeyState::unusable) {
+      if (chunk.pins++ == 0) idle_.remove(index);
+      ++environment_.statistics.registration_hits;
+      return index;
+    }
+    by_name_.erase(cached);
+    chunk.is_cached = false;
+    if (chunk.pins == 0) drop_idle(index);
   }
   if (!make_room(chunk_bytes, reserved_bytes_)) return std::nullopt;
+  // A chunk that takes messages may well send some too.
   const auto key = environment_.network.register_memory(
-      {name.first}, {name.second * chunk_bytes, chunk_bytes}, MemoryUse::slices);
+      {name.first}, {name.second * chunk_bytes, chunk_bytes}, MemoryUse::slices,
+      rights == Access::read ? Access::read : Access::read_write);
   if (!key) return std::nullopt;
-  by_name_.emplace(name, chunks_.add({name, *key, 1}));
+  const PoolIndex index = chunks_.add({name, *key, 1});
+  by_name_.emplace(name, index);
   ++environment_.statistics.registrations;
   update_statistics();
-  return key;
+  return index;
 }
 
-void PinCache::unpin(SessionId session, wire::Extent memory) {
-  for (std::uint64_t done = 0; done < memory.length;) {
-    const std::uint64_t address = memory.address + done;
-    const PoolIndex chunk = by_name_.at(ChunkName{session.value, address / chunk_bytes});
+void PinCache::unpin(const Pins& pins) {
+  for (const PoolIndex chunk : std::span{pins.chunks}.first(pins.count)) {
     ORRERY_INVARIANT(chunks_[chunk].pins > 0);
-    if (--chunks_[chunk].pins == 0) {
-      idle_.append(chunk);
-      // A region that waits for room must get it before the next slice does.
-      if (reserved_bytes_ > claimed_bytes_) make_room(0, reserved_bytes_);
-    }
-    done += chunk_bytes - address % chunk_bytes;
+    if (--chunks_[chunk].pins > 0) continue;
+    idle_.append(chunk);
+    if (!chunks_[chunk].is_cached) drop_idle(chunk);
+    // A region that waits for room must get it before the next slice does.
+    if (reserved_bytes_ > claimed_bytes_) make_room(0, reserved_bytes_);
   }
 }
 
@@ -94,7 +103,7 @@ void PinCache::drop_idle(PoolIndex chunk) {
   ORRERY_INVARIANT(chunks_[chunk].pins == 0);
   environment_.network.deregister_memory(chunks_[chunk].key);
   idle_.remove(chunk);
-  by_name_.erase(chunks_[chunk].name);
+  if (chunks_[chunk].is_cached) by_name_.erase(chunks_[chunk].name);
   chunks_.remove(chunk);
   update_statistics();
 }

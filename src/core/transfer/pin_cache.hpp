@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <optional>
 
 #include "base/index_lists.hpp"
@@ -10,9 +11,15 @@
 
 namespace orrery::core {
 
+/// The chunks that one slice keeps registered.
+struct Pins {
+  std::array<PoolIndex, wire::slice_limit / mebibyte + 1> chunks{};
+  std::uint32_t count = 0;
+};
+
 /// A transfer registers only the chunks under the slices in flight. They stay registered
-/// afterwards, until the budget is needed for something else. A registration stands for
-/// addresses, not pages: every copy looks the pages up anew, so a stale one can't serve old data.
+/// afterwards, until the budget is needed for something else, or the network finds their key
+/// unusable. Such a chunk is registered anew, and the old key goes with its last slice.
 class PinCache {
  public:
   static constexpr std::uint64_t chunk_bytes = mebibyte;
@@ -20,9 +27,9 @@ class PinCache {
   explicit PinCache(Environment& environment) : environment_(environment) {}
 
   /// Registers the slice's memory, and gives the job its keys. If the budget or the network
-  /// refuses, it marks the job as one to be copied instead, and returns false. It never waits.
-  bool pin(SliceJob& job);
-  void unpin(SessionId session, wire::Extent memory);
+  /// refuses, it marks the job as one to be copied instead, and pins nothing. It never waits.
+  Pins pin(SliceJob& job, Access rights);
+  void unpin(const Pins& pins);
   [[nodiscard]] bool is_registered(SessionId session, std::uint64_t address) const {
     return by_name_.contains(ChunkName{session.value, address / chunk_bytes});
   }
@@ -41,9 +48,10 @@ class PinCache {
     ChunkName name;
     MemoryKey key;
     std::uint32_t pins = 0;
+    bool is_cached = true;  ///< Whether `by_name_` leads to it.
   };
 
-  std::optional<MemoryKey> pin_chunk(ChunkName name);
+  std::optional<PoolIndex> pin_chunk(ChunkName name, Access rights);
   bool make_room(std::uint64_t bytes, std::uint64_t for_regions);
   void drop_idle(PoolIndex chunk);
   void update_statistics();

@@ -110,19 +110,19 @@ bool Puller::receive_shared(Machine& machine, const wire::DataFrame& frame, Byte
   }
   if (route.awaited == slice.transfer) route.end_stall();
   Transfer& transfer = transfers_[slice.transfer];
-  if (!slice.in_stream) {
-    environment_.network.forget_slice(machine.id, frame.slice);
-    // The peer has sent the slice that it refuses. It is asked for again once it has been released.
-    if (strand_if_in_use(route, frame.slice)) return true;
-  }
+  const bool is_for_now = frame.lacks_lanes != 0 || frame.cause == Cause::try_again;
   if (frame.lacks_lanes != 0) {
     if (slice.in_stream) return false;
     transfer.do_without_lanes();
-    ask_again(route, frame.slice);
-    return true;
+  } else {
+    is_for_now ? rest(slice.transfer) : note_failure(transfer, frame.cause);
   }
-  frame.cause == Cause::try_again ? put_off(route, frame.slice)
-                                  : settle(route, frame.slice, frame.cause);
+  if (!slice.in_stream) {
+    environment_.network.forget_slice(machine.id, frame.slice);
+    // Its transfer goes on, or ends, once it has been released.
+    if (strand_if_in_use(route, frame.slice)) return true;
+  }
+  is_for_now ? ask_again(route, frame.slice) : settle(route, frame.slice, frame.cause);
   return true;
 }
 
@@ -131,13 +131,7 @@ void Puller::note_stuck(wire::SliceId id) {
   const auto found = route.slices.find(id);
   if (found == route.slices.end() || !route.stuck.insert(id).second) return;
   ingress_.settled(route.source, found->second.range.length);
-  unpin(found->second);
-  found->second.pinned = false;
-}
-
-void Puller::put_off(Route& route, wire::SliceId id) {
-  rest(route.slices.at(id).transfer);
-  ask_again(route, id);
+  pins_.unpin(std::exchange(found->second.pins, {}));
 }
 
 /// Nothing of the slice has been stored.

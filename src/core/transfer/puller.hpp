@@ -9,7 +9,8 @@
 // not. So a transfer never waits for a pin, and pins only the window in flight.
 //
 // A slice that comes in the control stream lands through the copy queue. One whose lane is closed
-// in the midst of a copy is stranded until that has ended. Neither takes up a window meanwhile, but
+// in the midst of a copy is stranded until that has ended, and one that a card can still store
+// until its key is revoked. None of these takes up a window meanwhile, but
 // its transfer can't end. A transfer rests while the memory at either end can take no more slices.
 #pragma once
 
@@ -63,6 +64,8 @@ class Puller final : CopyClient {
   /// The same, but a payload that lies in the buffer `shared` is stored from there.
   bool receive_shared(Machine& machine, const wire::DataFrame& frame, ByteView payload,
                       SharedBytes shared);
+  /// The fetch of a slice leaves only once the network has opened its place.
+  void opened(Machine& machine, wire::SliceId slice, Opening opening);
   void landed(Machine& machine, wire::SliceId slice, Cause cause, bool source_registered);
 
   /// The slice, from this machine, gives up its pins and its window. Until it has landed, no other
@@ -196,9 +199,10 @@ class Puller final : CopyClient {
     PoolIndex transfer;
     Range range;
     Instant asked_at;
-    std::uint64_t fetch_position = 0;  ///< Where its fetch begins in the stream.
+    std::uint64_t fetch_position = UINT64_MAX;  ///< Where its fetch begins in the stream.
     bool in_stream = false;
-    bool pinned = false;
+    Pins pins;
+    bool is_being_revoked = false;  ///< If it is stranded for that, and not by a slow page.
     bool recalled = false;
     bool has_window = true;  ///< Not once its source has said that it comes late.
   };
@@ -232,6 +236,7 @@ class Puller final : CopyClient {
     std::uint64_t short_bytes = 0;
     std::size_t short_turns = 0;  ///< Those in `large` of transfers that take only one.
     std::map<wire::SliceId, Slice> slices;
+    std::map<wire::SliceId, wire::FetchFrame> unopened;
     std::set<wire::SliceId> stuck;
     std::size_t on_lanes = 0;
     bool may_have_drop = false;  ///< False only if none of those is of a dropped request.
@@ -279,7 +284,9 @@ class Puller final : CopyClient {
   bool would_get_stuck(const Route& route, const Transfer& transfer) const;
   [[nodiscard]] static bool is_congested(const Transfer& transfer);
   void resume_congested();
-  void expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::FetchFrame& fetch);
+  std::optional<Opening> expect_on_lane(Machine& machine, Route& route, Slice& slice,
+ const wire::FetchFrame& fetch);
+  void send_fetch(Machine& machine, Slice& slice, wire::FetchFrame fetch, Opening opening);
 
   // In puller_landing.cpp.
   void place(Route& route, wire::SliceId id, ByteView payload, SharedBytes shared);
@@ -291,13 +298,11 @@ class Puller final : CopyClient {
   void leave_window(Route& route, wire::SliceId id, const Slice& slice);
   /// For a write on a lane, returns how much of it has been stored.
   std::uint64_t let_go_of_memory(wire::SliceId id, const Slice& slice);
-  void unpin(const Slice& slice);
   void keep_as_gap(const Slice& slice, std::uint64_t stored);
 
   /// Frees what the slice holds, and returns what `let_go_of_memory` does.
   std::uint64_t retire(Route& route, wire::SliceId id, const Slice& slice);
   void note_failure(Transfer& transfer, Cause cause);
-  void put_off(Route& route, wire::SliceId id);
   void ask_again(Route& route, wire::SliceId id);
   void rest(PoolIndex index);
   void settle(Route& route, wire::SliceId id, Cause cause);

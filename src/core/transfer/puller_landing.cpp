@@ -69,13 +69,16 @@ void Puller::strand_slices(const Machine& machine) {
 
 /// For a slice that the host has just dropped.
 bool Puller::strand_if_in_use(Route& route, wire::SliceId id) {
-  if (!environment_.network.still_stores(id)) return false;
+  const bool is_stuck = environment_.network.still_stores(id);
+  if (!is_stuck && !environment_.network.is_being_revoked(id)) return false;
   Slice& slice = stranded_.insert(route.slices.extract(id)).position->second;
-  unpin(slice);
-  slice.pinned = false;
   leave_window(route, id, slice);
   Transfer& transfer = transfers_[slice.transfer];
   ++transfer.landing;
+  // A revocation is brief, and says nothing of the target's memory, so no other transfer waits.
+  slice.is_being_revoked = !is_stuck;
+  if (slice.is_being_revoked) return true;
+  pins_.unpin(std::exchange(slice.pins, {}));
   Endpoint& target = *transfer.pull.endpoint;
   ++target.stranded_slices;
   if (transfer.pull.purpose == Pull::Purpose::write)
@@ -89,13 +92,13 @@ Endpoint* Puller::released(wire::SliceId id) {
   const Slice& slice = stranded.mapped();
   Transfer& transfer = transfers_[slice.transfer];
   Endpoint& target = *transfer.pull.endpoint;
-  ORRERY_INVARIANT(transfer.landing > 0 && target.stranded_slices > 0);
+  ORRERY_INVARIANT(transfer.landing > 0 && (slice.is_being_revoked || target.stranded_slices > 0));
   --transfer.landing;
-  --target.stranded_slices;
+  if (!slice.is_being_revoked) --target.stranded_slices;
   target.stranded_writers.erase(id);
   keep_as_gap(slice, let_go_of_memory(id, slice));
   review(slice.transfer);
-  wake_resting();
+  if (!slice.is_being_revoked) wake_resting();
   return &target;
 }
 
@@ -109,18 +112,13 @@ void Puller::leave_window(Route& route, wire::SliceId id, const Slice& slice) {
     return;
   }
   if (route.stuck.erase(id) == 0) ingress_.settled(route.source, slice.range.length);
+  route.unopened.erase(id);
   --route.on_lanes;
   if (transfer.takes_one_turn()) route.short_bytes -= slice.range.length;
 }
 
-void Puller::unpin(const Slice& slice) {
-  const Pull& pull = transfers_[slice.transfer].pull;
-  if (slice.pinned)
-    pins_.unpin(*pull.endpoint->session, pull.target.part(slice.range.offset, slice.range.length));
-}
-
 std::uint64_t Puller::let_go_of_memory(wire::SliceId id, const Slice& slice) {
-  unpin(slice);
+  pins_.unpin(slice.pins);
   const Pull& pull = transfers_[slice.transfer].pull;
   const bool is_guarded = !slice.in_stream && pull.purpose == Pull::Purpose::write;
   return is_guarded ? environment_.network.take_stored_bytes(id) : 0;

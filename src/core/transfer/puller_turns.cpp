@@ -281,24 +281,42 @@ std::uint64_t Puller::ask(Machine& machine, Route& route, PoolIndex index, std::
     fetch.source = pull.key.value;
   }
 
+  std::optional<Opening> opening{std::in_place};
   if (slice.in_stream) {
     route.small_window.take(sizeof(fetch) + slice.range.length);
   } else {
-    expect_on_lane(machine, route, slice, fetch);
+    opening = expect_on_lane(machine, route, slice, fetch);
   }
   if (slice.range.offset == 0 && pull.purpose != Pull::Purpose::write) {
     environment_.tracer.reached(wire::Milestone::moving, pull.endpoint->id, pull.report,
                                 pull.proposal);
   }
   ++transfer.outstanding;
-  slice.fetch_position = machine.link.stream.end();
+  if (opening) {
+    send_fetch(machine, slice, fetch, *opening);
+  } else {
+    route.unopened.emplace(fetch.slice, fetch);
+  }
   route.slices.emplace(fetch.slice, slice);
-  links_.stream_to(machine).append(fetch);
   return slice.range.length;
 }
 
-/// Registers the slice's place if it can, and says in the fetch whether it did.
-void Puller::expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::FetchFrame& fetch) {
+void Puller::opened(Machine& machine, wire::SliceId slice, Opening opening) {
+  Route& route = route_from(machine.id);
+  if (const auto fetch = route.unopened.extract(slice))
+    send_fetch(machine, route.slices.at(slice), fetch.mapped(), opening);
+}
+
+void Puller::send_fetch(Machine& machine, Slice& slice, wire::FetchFrame fetch, Opening opening) {
+  if (!slice.in_stream) fetch.protocol = opening.registered ? Protocol::pull : Protocol::pipeline;
+  fetch.remote_key = opening.key;
+  slice.fetch_position = machine.link.stream.end();
+  links_.stream_to(machine).append(fetch);
+}
+
+/// Registers the slice's place if it can.
+std::optional<Opening> Puller::expect_on_lane(Machine& machine, Route& route, Slice& slice,
+                                              const wire::FetchFrame& fetch) {
   const Transfer& transfer = transfers_[slice.transfer];
   const Pull& pull = transfer.pull;
   SliceJob job{.slice = fetch.slice,
@@ -306,16 +324,14 @@ void Puller::expect_on_lane(Machine& machine, Route& route, Slice& slice, wire::
                .memory = pull.target.part(slice.range.offset, slice.range.length),
                .registered = pull.proposal == Protocol::pull,
                .guarded = pull.purpose == Pull::Purpose::write};
-  if (job.registered && pull.purpose != Pull::Purpose::write) {
-    slice.pinned = pins_.pin(job);
-  } else if (job.registered) {
-    job.keys = {regions_.memory_key(pull.key)};
+  if (job.registered) {
+    slice.pins =
+        job.guarded ? regions_.pin(pull.key, job, Access::write) : pins_.pin(job, Access::write);
   }
-  fetch.protocol = job.registered ? Protocol::pull : Protocol::pipeline;
   ingress_.asked(route.source, slice.range.length, fetch.transfers, environment_.now);
   ++route.on_lanes;
   if (transfer.takes_one_turn()) route.short_bytes += slice.range.length;
-  environment_.network.expect_slice(machine.id, job);
+  return environment_.network.expect_slice(machine.id, job);
 }
 
 }  // namespace orrery::core

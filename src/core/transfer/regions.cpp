@@ -79,40 +79,46 @@ tl::expected<wire::Extent, Cause> Regions::locate(const Endpoint& owner, Key key
   return region.memory.part(offset, length);
 }
 
+Pins Regions::pin(Key key, SliceJob& job, Access rights) {
+  const std::optional<MemoryKey> own = regions_.at(key.value).memory_key;
+  if (!own || environment_.network.state_of(*own, rights) == KeyState::unusable)
+    return pins_.pin(job, rights);
+  job.keys = {*own};
+  return {};
+}
+
 /// True if the region has stopped waiting.
 bool Regions::advance(Key key) {
   Region& region = regions_.at(key.value);
   Endpoint& owner = *region.owner;
   const std::optional<wire::RequestId> request = region.request;
   if (region.stage == Stage::registering) {
-    if (!region.memory_key) {
+    if (!region.has_claimed) {
       const wire::Extent pages{region.memory.address - region.memory.address % page_bytes,
                                pinned_length(region.memory)};
       if (!pins_.try_claim(pages.length)) return false;
-      region.memory_key =
-          environment_.network.register_memory(*owner.session, pages, MemoryUse::region);
+      region.has_claimed = true;
+      region.memory_key = environment_.network.register_memory(*owner.session, pages,
+                                                               MemoryUse::region, region.access);
     }
-    if (!region.memory_key) {
-      remove(key, true);
-      endpoints_.fail(owner, *request, Cause::pin_limit);
-      return true;
-    }
-    if (!environment_.network.is_ready(*region.memory_key)) return false;
+    if (region.memory_key &&
+        environment_.network.state_of(*region.memory_key, region.access) == KeyState::pending)
+      return false;
     region.stage = Stage::open;
     region.request.reset();
   } else {
     if (region.holds > 0) return false;
-    remove(key, region.memory_key.has_value());
+    remove(key);
   }
   if (request) endpoints_.complete(owner, {.request = *request, .value = key.value});
   return true;
 }
 
-void Regions::remove(Key key, bool claimed) {
+void Regions::remove(Key key) {
   const Region region = regions_.extract(key.value).mapped();
   ORRERY_INVARIANT(region.holds == 0 && region.owner->unfinished > 0);
   if (region.memory_key) environment_.network.deregister_memory(*region.memory_key);
-  pins_.give_back(pinned_length(region.memory), claimed);
+  pins_.give_back(pinned_length(region.memory), region.has_claimed);
   --region.owner->unfinished;
 }
 

@@ -40,10 +40,9 @@ class Regions {
   }
   /// Those whose withdrawal has waited as long as a drop does.
   [[nodiscard]] std::set<Key> overdue() const;
-  /// For a region that is open or held.
-  [[nodiscard]] MemoryKey memory_key(Key key) const {
-    return regions_.at(key.value).memory_key.value();
-  }
+  /// As `PinCache::pin`, for a slice of a region that is open or held. That needs no pins while the
+  /// region's own registration is usable.
+  Pins pin(Key key, SliceJob& job, Access rights);
 
   /// Whether one has ever been exposed that a read could need the lanes for.
   [[nodiscard]] bool may_be_read_on_lanes() const { return may_be_read_on_lanes_; }
@@ -61,14 +60,15 @@ class Regions {
     wire::Extent memory;
     Access access;
     Stage stage = Stage::registering;
-    std::optional<MemoryKey> memory_key;     ///< Set once it has its share of the pin budget.
+    bool has_claimed = false;  ///< Whether it has its share of the pin budget.
+    std::optional<MemoryKey> memory_key;  ///< Nothing if the network has refused it.
     std::optional<wire::RequestId> request;  ///< The one that waits for this stage to end.
     std::uint32_t holds = 0;
     std::optional<Instant> withdrawn_at;
   };
 
   bool advance(Key key);
-  void remove(Key key, bool claimed);
+  void remove(Key key);
 
   Environment& environment_;
   Endpoints& endpoints_;

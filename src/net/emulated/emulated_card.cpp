@@ -18,6 +18,7 @@ MakeThrottle throttles_on(std::shared_ptr<Port> port) {
 
 void EmulatedCard::attach(Listener& listener, Client& client, BulkLanes& lanes) {
   user_ = &listener;
+  ranks_ = &client;
   lanes.throttle(throttles_on(outward_), throttles_on(inward_));
   TcpNetwork::attach(*this, client, lanes);
 }
@@ -66,70 +67,90 @@ std::size_t EmulatedCard::admit(wire::MachineId machine, std::size_t bytes) {
 
 void EmulatedCard::disconnect(wire::MachineId machine) {
   queue_.drop(machine);
-  targets_.erase(machine);
   held_back_.erase(machine);
   TcpNetwork::disconnect(machine);
+  for (const wire::SliceId slice : std::exchange(exposed_[machine], {})) revoke(machine, slice);
 }
 
 /// A region is registered beside the slices, as it would be in a call of the rank's own.
 std::optional<core::MemoryKey> EmulatedCard::register_memory(core::SessionId session,
                                                              wire::Extent memory,
-                                                             core::MemoryUse use) {
-  const auto key = registrations_.add(session, memory);
+                                                             core::MemoryUse use, Access rights) {
+  const auto key = registrations_.add(session, memory, rights);
   if (!key) return std::nullopt;
-  if (use == core::MemoryUse::slices) {
-    new_keys_.emplace(*key, memory.length);
-  } else {
-    pending_regions_.insert(*key);
-    queue_.push(Clock::now() + profile_.registration_time(memory.length), std::nullopt,
-                [this, key] { pending_regions_.erase(*key); });
+  Registrations::Range& range = registrations_[*key];
+  range.page_changes = ranks_->page_changes(session, memory);
+  if (use == core::MemoryUse::region) {
+    range.ready_at = Clock::now() + profile_.registration_time(memory.length);
+    // This has the engine flushed then.
+    queue_.push(*range.ready_at, std::nullopt, [] {});
   }
   return key;
 }
 
-void EmulatedCard::deregister_memory(core::MemoryKey key) {
-  registrations_.remove(key);
-  new_keys_.erase(key);
+core::KeyState EmulatedCard::state_of(core::MemoryKey key, Access needed) {
+  const Registrations::Range& range = registrations_[key];
+  return range.state(needed, ranks_->page_changes(range.session, range.memory), Clock::now());
 }
 
-/// The ranges that a slice is the first to use count as one registration, and the card makes one
-/// at a time.
-EmulatedCard::RegistrationTime EmulatedCard::use_keys(wire::MachineId machine,
-                                                      const core::SliceJob& job) {
-  ORRERY_INVARIANT(registrations_.allow(job));
+/// Returns when all of the slice's keys are ready. The ranges that it is the first to use count as
+/// one registration, and the card makes one at a time.
+Instant EmulatedCard::use_keys(wire::MachineId machine, const core::SliceJob& job, Access needed) {
+  ORRERY_INVARIANT(registrations_.allow(job, needed));
+  Instant ready_at = Clock::now();
   std::uint64_t new_bytes = 0;
-  for (const core::MemoryKey key : job.keys) {
-    if (const auto length = new_keys_.extract(key)) new_bytes += length.mapped();
+  for (const core::MemoryKey key : job.keys)
+    new_bytes += registrations_[key].ready_at ? 0 : registrations_[key].memory.length;
+  if (new_bytes > 0 && machine != self_) {
+    ready_at = std::max(registers_until_, ready_at) + profile_.registration_time(new_bytes);
+    registers_until_ = ready_at;
   }
-  if (new_bytes == 0 || machine == self_) return {Clock::now()};
-  const Duration length = profile_.registration_time(new_bytes);
-  registers_until_ = std::max(registers_until_, Clock::now()) + length;
-  return {registers_until_, length};
+  for (const core::MemoryKey key : job.keys) {
+    std::optional<Instant>& own = registrations_[key].ready_at;
+    own = own.value_or(ready_at);
+    ready_at = std::max(ready_at, *own);
+  }
+  return ready_at;
 }
 
-void EmulatedCard::expect_slice(wire::MachineId machine, const core::SliceJob& job) {
-  if (const RegistrationTime time = use_keys(machine, job); time.length > 0ns)
-    targets_[machine].emplace(job.slice, time);
-  TcpNetwork::expect_slice(machine, job);
+std::optional<core::Opening> EmulatedCard::expect_slice(wire::MachineId machine,
+                                                        const core::SliceJob& job) {
+  const Instant ready_at = use_keys(machine, job, Access::write);
+  if (machine == self_) return TcpNetwork::expect_slice(machine, job);
+  if (job.registered && !job.guarded) exposed_[machine].insert(job.slice);
+  core::SliceJob keyed = job;
+  keyed.remote_key = {++last_remote_key_.value};
+  const auto opening = TcpNetwork::expect_slice(machine, keyed);
+  if (ready_at <= Clock::now()) return opening;
+  report_at(ready_at, {.kind = Event::Kind::opened, .machine = machine, .number = job.slice.value, .opening = opening.value()});
+  return std::nullopt;
 }
 
 /// A slice starts to arrive once its source is registered, and the latency has passed.
 void EmulatedCard::send_slice(wire::MachineId machine, const core::SliceJob& job) {
-  const Instant registered_at = use_keys(machine, job).over_at;
+  const Instant ready_at = use_keys(machine, job, Access::read);
   if (machine == self_) return TcpNetwork::send_slice(machine, job);
-  queue_.push(registered_at + profile_.latency, machine,
+  queue_.push(ready_at + profile_.latency, machine,
               [=, this] { TcpNetwork::send_slice(machine, job); });
 }
 
 void EmulatedCard::forget_slice(wire::MachineId machine, wire::SliceId slice) {
-  targets_[machine].erase(slice);
-  TcpNetwork::forget_slice(machine, slice);
+  exposed_[machine].contains(slice) ? revoke(machine, slice)
+                                    : TcpNetwork::forget_slice(machine, slice);
 }
 
 bool EmulatedCard::discard_slice(wire::MachineId machine, wire::SliceId slice) {
-  if (!TcpNetwork::discard_slice(machine, slice)) return false;
-  targets_[machine].erase(slice);
-  return true;
+  return !exposed_[machine].contains(slice) && TcpNetwork::discard_slice(machine, slice);
+}
+
+/// It takes as long as the shortest registration. A lane that is stranded reports for itself.
+void EmulatedCard::revoke(wire::MachineId machine, wire::SliceId slice) {
+  if (still_stores(slice) || !revoking_.insert(slice).second) return;
+  queue_.push(Clock::now() + profile_.per_registration, std::nullopt, [=, this] {
+    if (exposed_[machine].erase(slice) == 1) TcpNetwork::forget_slice(machine, slice);
+    if (revoking_.erase(slice) == 1 && !still_stores(slice))
+      user_->on_event({Event::Kind::released, machine, slice.value});
+  });
 }
 
 /// The end of a connection must not overtake the bytes that came before it.
@@ -147,7 +168,10 @@ void EmulatedCard::on_event(const Event& event) {
     case Event::Kind::ended: stop_reading(event.machine); [[fallthrough]];
     case Event::Kind::stream_damaged:
     case Event::Kind::broke: return report_at(arrival_of(0), event);
-    case Event::Kind::landed: return report_at(landing_of(event), event);
+    case Event::Kind::landed:
+      exposed_[event.machine].erase({event.number});
+      return report_at(std::max(event.carried_at, Clock::now()), event);
+    case Event::Kind::released: revoking_.erase({event.number}); [[fallthrough]];
     default: user_->on_event(event);
   }
 }
@@ -164,15 +188,6 @@ ByteQueue& EmulatedCard::stream_buffer(wire::MachineId /*machine*/) {
 
 Instant EmulatedCard::arrival_of(std::size_t stream_bytes) {
   return inward_->carry_urgently(stream_bytes, Clock::now()) + profile_.latency;
-}
-
-/// The fetch has left without waiting for the target's registration, so that time is added to the
-/// landing. The wait for earlier registrations is not, as far as the slice has spent it waiting for
-/// earlier slices.
-Instant EmulatedCard::landing_of(const Event& event) {
-  const Instant landed_at = std::max(event.carried_at, Clock::now());
-  const auto target = targets_[event.machine].extract(wire::SliceId{event.number});
-  return target ? std::max(landed_at, target.mapped().over_at) + target.mapped().length : landed_at;
 }
 
 void EmulatedCard::report_at(Instant due_at, const Event& event) {

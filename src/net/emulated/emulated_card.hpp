@@ -1,7 +1,9 @@
 // The backend for a network profile: a card that has to register memory, and has the profile's
 // latency and rate. docs/profiles.md has the figures.
 //
-// The card hands out keys under the pin budget, and checks those of every slice. TCP moves the
+// The card hands out keys under the pin budget, and checks those of every slice: their rights, and
+// in the allocator's memory their pages. Other memory it treats as paged on demand. Each slice has a
+// remote key, which works until a revocation has ended. TCP moves the
 // bytes underneath, and the card holds each step in its queue until the profile's network would
 // have taken it. Copies within the machine are never slowed.
 #pragma once
@@ -33,13 +35,14 @@ class EmulatedCard final : public TcpNetwork, Listener {
   void disconnect(wire::MachineId machine) override;
 
   std::optional<core::MemoryKey> register_memory(core::SessionId session, wire::Extent memory,
-                                                 core::MemoryUse use) override;
-  bool is_ready(core::MemoryKey key) override { return !pending_regions_.contains(key); }
-  void deregister_memory(core::MemoryKey key) override;
+                                                 core::MemoryUse use, Access rights) override;
+  core::KeyState state_of(core::MemoryKey key, Access needed) override;
+  void deregister_memory(core::MemoryKey key) override { registrations_.remove(key); }
 
-  void expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
+  std::optional<core::Opening> expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void forget_slice(wire::MachineId machine, wire::SliceId slice) override;
+  bool is_being_revoked(wire::SliceId slice) override { return revoking_.contains(slice); }
   bool discard_slice(wire::MachineId machine, wire::SliceId slice) override;
 
   // The sockets know nothing of what the card holds back.
@@ -49,12 +52,6 @@ class EmulatedCard final : public TcpNetwork, Listener {
   bool link_is_fast(wire::MachineId /*machine*/) override { return false; }
 
  private:
-  /// The time that a slice's new keys take to register.
-  struct RegistrationTime {
-    Instant over_at;
-    Duration length{};
-  };
-
   // These hear what the sockets have brought.
   void on_event(const Event& event) override;
   void on_datagram(ByteView bytes) override;
@@ -63,13 +60,14 @@ class EmulatedCard final : public TcpNetwork, Listener {
   void start_dial(const wire::NetworkAddress& address, const wire::Greeting& greeting,
                   Acceptor::Errand errand) override;
   std::size_t admit(wire::MachineId machine, std::size_t bytes);
-  RegistrationTime use_keys(wire::MachineId machine, const core::SliceJob& job);
+  Instant use_keys(wire::MachineId machine, const core::SliceJob& job, Access needed);
+  void revoke(wire::MachineId machine, wire::SliceId slice);
   Instant arrival_of(std::size_t stream_bytes);
-  Instant landing_of(const Event& event);
   void report_at(Instant due_at, const Event& event);
 
   const NetworkProfile& profile_ = profile_of(settings_.network);
   Listener* user_ = nullptr;
+  Client* ranks_ = nullptr;
   CompletionQueue queue_;
   // The lanes share the ports, and may outlive the card.
   const std::shared_ptr<Port> outward_ = std::make_shared<Port>(profile_);
@@ -78,11 +76,11 @@ class EmulatedCard final : public TcpNetwork, Listener {
   std::set<wire::MachineId> held_back_;  ///< For each, `writable` is in the queue.
 
   Registrations registrations_{settings_.pinned_bytes};
-  std::set<core::MemoryKey> pending_regions_;
-  /// The length of each range that no slice has used yet.
-  std::map<core::MemoryKey, std::uint64_t> new_keys_;
   Instant registers_until_;
-  std::map<wire::MachineId, std::map<wire::SliceId, RegistrationTime>> targets_;
+  wire::RemoteKey last_remote_key_;
+  /// The expected slices whose remote key leads straight into a rank's memory.
+  std::map<wire::MachineId, std::set<wire::SliceId>> exposed_;
+  std::set<wire::SliceId> revoking_;
 };
 
 }  // namespace orrery::net

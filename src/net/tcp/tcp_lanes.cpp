@@ -32,7 +32,7 @@ Lane::Step SendingLane::step(ByteSpan scratch) {
 /// A region may change while it is read, so only the copy that is sent can be summed.
 void SendingLane::begin(const core::SliceJob& job) {
   const wire::SliceHeader header{job.slice, static_cast<std::uint32_t>(job.memory.length),
-                                 job.registered ? 1U : 0U};
+                                 job.registered ? 1U : 0U, job.remote_key};
   slice_ = {.header = wire::Sealed<wire::SliceHeader>::of(header, seed_),
             .sum = summing_.begin(job),
             .in_place = summing_.allows_in_place() && (job.is_constant || !summing_.enabled)};
@@ -139,7 +139,7 @@ Lane::Step ReceivingLane::read_header() {
   slice_.target = claim(slice_.header.content.slice);
   if (!slice_.target) return Step::moved;
   const core::SliceJob& job = slice_.target->job;
-  if (job.memory.length != slice_.length()) return Step::broke;
+  if (job.memory.length != slice_.length() || job.remote_key != slice_.header.content.remote_key) return Step::broke;
   slice_.sum = summing_.begin(job);
   // A write to a fine-grained layout can't be corrected, so its bytes too are checked first.
   const bool is_held = job.guarded || wire::is_fine_grained(job.memory.address);

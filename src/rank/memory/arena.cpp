@@ -9,6 +9,7 @@
 
 #include "base/settings.hpp"
 #include "ipc/heir_mark.hpp"
+#include "ipc/page_changes.hpp"
 #include "rank/api/errors.hpp"
 
 namespace orrery::rank {
@@ -108,6 +109,11 @@ Result<Arena*> Arena::of_this_process(Operation operation) {
     return error(operation, Cause::system, marked.error());
   auto made = create_arena(settings->allocator_bytes, known);
   if (!made) return error(operation, Cause::system, made.error());
+  if (settings->network != NetworkName::native) {
+    if (const auto opened = (*made)->open_last_page(); !opened)
+      return error(operation, Cause::system, opened.error());
+    (*made)->counts_holes_ = true;
+  }
   return current_arena.compare_exchange_strong(known, made->get()) ? made->release() : known;
 }
 
@@ -119,14 +125,23 @@ Arena::Arena(Descriptor file, Mapping mapping, std::uint64_t unmapped_bytes)
   hide_from_valgrind(bytes());
 }
 
-/// The child may have closed the file, so this goes through the mapping.
-Outcome<> Arena::mark_as_inherited() {
+Outcome<> Arena::open_last_page() {
   const ByteSpan all = mapping_.bytes();
   const ByteSpan page = all.last((all.size() - 1) % ::getpagesize() + 1);
   if (::mprotect(page.data(), page.size(), PROT_READ | PROT_WRITE) != 0)
-    return system_failure("mark the memory that this process shares with its parent");
-  ipc::heir_mark_in(page).store(1);
+    return system_failure("open the allocator's page of marks");
   return {};
+}
+
+/// The child may have closed the file, so this goes through the mapping.
+Outcome<> Arena::mark_as_inherited() {
+  return open_last_page().map([&] { ipc::heir_mark_in(mapping_.bytes()).store(1); });
+}
+
+bool Arena::free_pages(std::uint64_t start, std::uint64_t end) {
+  const bool punched = punch_hole(file_, start, end);
+  if (counts_holes_) ipc::PageChanges(mapping_.bytes()).note(start, end - start);
+  return punched;
 }
 
 ByteSpan Arena::take(std::size_t length) {
@@ -182,7 +197,7 @@ void Arena::reclaim() {
 
 void Arena::clear(ByteSpan memory) {
   const auto start = static_cast<std::uint64_t>(memory.data() - bytes().data());
-  if (!punch_hole(file_, start, start + memory.size())) std::ranges::fill(memory, std::byte{});
+  if (!free_pages(start, start + memory.size())) std::ranges::fill(memory, std::byte{});
 }
 
 void Arena::clear_and_free(ByteSpan memory) {
@@ -197,7 +212,7 @@ void Arena::clear_and_free(ByteSpan memory) {
   const std::uint64_t hole_start = page_start >= free.start ? page_start : start;
   const std::uint64_t hole_end = page_end <= free.end ? page_end : end;
   const bool frees_a_page = round_up(hole_start, page_bytes) + page_bytes <= hole_end;
-  if (!frees_a_page || !punch_hole(file_, hole_start, hole_end)) {
+  if (!frees_a_page || !free_pages(hole_start, hole_end)) {
     std::ranges::fill(bytes().subspan(start, end - start), std::byte{});
   }
   hide_from_valgrind(bytes().subspan(start, end - start));

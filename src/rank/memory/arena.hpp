@@ -17,7 +17,7 @@ class Arena {
   /// Made on first use, and never destroyed. A forked child gets one of its own.
   static Result<Arena*> of_this_process(Operation operation);
 
-  /// The file's last page is not handed out, as it holds the mark of ipc/heir_mark.hpp. The first
+  /// The file's last page is not handed out, as it holds ipc/heir_mark.hpp and ipc/page_changes.hpp. The first
   /// `unmapped_bytes` of the range are mapped only as they are handed out.
   Arena(Descriptor file, Mapping mapping, std::uint64_t unmapped_bytes);
 
@@ -36,6 +36,8 @@ class Arena {
   void reclaim();
 
  private:
+  [[nodiscard]] Outcome<> open_last_page();
+  [[nodiscard]] bool free_pages(std::uint64_t start, std::uint64_t end);
   [[nodiscard]] Outcome<> mark_as_inherited();
   [[nodiscard]] bool open_up_to(std::uint64_t end);
   void clear(ByteSpan memory);
@@ -45,6 +47,7 @@ class Arena {
   Descriptor file_;
   Mapping mapping_;
   std::uint64_t unmapped_bytes_;
+  bool counts_holes_ = false;  ///< Only a card needs that, and it takes a page.
   std::mutex mutex_;
   RangeAllocator ranges_;
   std::uint64_t open_bytes_ = 0;  ///< How much, from the start, may be read and written.

@@ -25,22 +25,23 @@ class NoHost final : public Host {
   std::uint64_t random() override { return 0; }
 };
 
-class Pins : public testing::Test {
+class CachedPins : public testing::Test {
  protected:
   /// How much had to be registered.
-  std::uint64_t use(wire::Extent memory, SessionId user = session) {
+  std::uint64_t use(wire::Extent memory, SessionId user = session, Access rights = Access::read) {
     const std::uint64_t before = network_.registered_bytes;
-    EXPECT_TRUE(pin(memory, user));
-    cache_.unpin(user, memory);
+    const auto pins = pin(memory, user, rights);
+    EXPECT_TRUE(pins);
+    cache_.unpin(pins.value_or(Pins{}));
     return network_.registered_bytes - before;
   }
 
-  bool pin(wire::Extent memory, SessionId user = session) {
+  std::optional<Pins> pin(wire::Extent memory, SessionId user = session, Access rights = Access::read) {
     SliceJob job{.session = user, .memory = memory};
-    const bool pinned = cache_.pin(job);
-    EXPECT_EQ(job.registered, pinned);
-    EXPECT_TRUE(network_.registrations.allow(job));
-    return pinned;
+    const Pins pins = cache_.pin(job, rights);
+    EXPECT_EQ(job.registered, pins.count > 0);
+    EXPECT_TRUE(network_.registrations.allow(job, rights));
+    return job.registered ? std::optional{pins} : std::nullopt;
   }
 
   NoHost host_;
@@ -50,7 +51,7 @@ class Pins : public testing::Test {
   PinCache cache_{environment_};
 };
 
-TEST_F(Pins, ARegistrationServesAgainButOnlyItsOwnProcess) {
+TEST_F(CachedPins, ARegistrationServesAgainButOnlyItsOwnProcess) {
   EXPECT_EQ(use({chunk - 1, 2}), 2 * chunk);
   EXPECT_EQ(use(chunks(1)), 0);
   EXPECT_EQ(use(chunks(1), SessionId{2}), chunk);
@@ -59,7 +60,24 @@ TEST_F(Pins, ARegistrationServesAgainButOnlyItsOwnProcess) {
   EXPECT_EQ(use(chunks(1)), chunk);
 }
 
-TEST_F(Pins, TheLeastRecentlyUsedGoesFirst) {
+TEST_F(CachedPins, AChunkThatWasOnlyReadIsRegisteredAgainToBeWritten) {
+  EXPECT_EQ(use(chunks(0)), chunk);
+  EXPECT_EQ(use(chunks(0), session, Access::write), chunk);
+  EXPECT_EQ(use(chunks(0)) + use(chunks(0), session, Access::write), 0);
+  EXPECT_EQ(statistics_.pinned_bytes, chunk);
+}
+
+TEST_F(CachedPins, NewPagesGetANewKeyAndTheOldOneGoesWithItsLastSlice) {
+  const Pins old = pin(chunks(0)).value();
+  ++network_.page_changes;
+  EXPECT_EQ(use(chunks(0)), chunk);
+  EXPECT_EQ(statistics_.pinned_bytes, 2 * chunk);
+  cache_.unpin(old);
+  EXPECT_EQ(statistics_.pinned_bytes, chunk);
+  EXPECT_EQ(use(chunks(0)), 0);
+}
+
+TEST_F(CachedPins, TheLeastRecentlyUsedGoesFirst) {
   for (const std::uint64_t index : {0, 1, 2, 3, 0, 4}) use(chunks(index));
   EXPECT_EQ(statistics_.registration_evictions, 1);
   EXPECT_EQ(use(chunks(0)), 0);
@@ -67,14 +85,14 @@ TEST_F(Pins, TheLeastRecentlyUsedGoesFirst) {
   EXPECT_EQ(statistics_.pinned_peak_bytes, 4 * chunk);
 }
 
-TEST_F(Pins, WhatIsInUseIsNotEvictedAndARefusalHoldsNothing) {
+TEST_F(CachedPins, WhatIsInUseIsNotEvictedAndARefusalHoldsNothing) {
   ASSERT_TRUE(pin(chunks(0, 3)));
   EXPECT_FALSE(pin(chunks(8, 2)));
   EXPECT_EQ(use(chunks(20)), chunk);
   EXPECT_EQ(use(chunks(0, 3)), 0);
 }
 
-TEST_F(Pins, ARefusalByTheNetworkHoldsNothing) {
+TEST_F(CachedPins, ARefusalByTheNetworkHoldsNothing) {
   network_.registrations = net::Registrations{chunk};
   EXPECT_FALSE(pin(chunks(0, 2)));
   cache_.forget(session);
@@ -83,12 +101,12 @@ TEST_F(Pins, ARefusalByTheNetworkHoldsNothing) {
   EXPECT_EQ(use(chunks(5)), chunk);
 }
 
-TEST_F(Pins, ARegionWaitsForSlicesAndThenComesBeforeThem) {
-  ASSERT_TRUE(pin(chunks(0, 2)));
+TEST_F(CachedPins, ARegionWaitsForSlicesAndThenComesBeforeThem) {
+  const Pins pins = pin(chunks(0, 2)).value();
   ASSERT_TRUE(cache_.reserve(4 * chunk));
   EXPECT_FALSE(cache_.reserve(1));
   EXPECT_FALSE(cache_.try_claim(4 * chunk));
-  cache_.unpin(session, chunks(0, 2));
+  cache_.unpin(pins);
   EXPECT_FALSE(pin(chunks(0)));
   EXPECT_TRUE(cache_.try_claim(4 * chunk));
   cache_.give_back(4 * chunk, true);
@@ -96,11 +114,11 @@ TEST_F(Pins, ARegionWaitsForSlicesAndThenComesBeforeThem) {
   EXPECT_EQ(statistics_.pinned_peak_bytes, 4 * chunk);
 }
 
-TEST_F(Pins, SlicesThatOverlapInTimeDoNotKeepARegionWaiting) {
-  ASSERT_TRUE(pin(chunks(0)));
+TEST_F(CachedPins, SlicesThatOverlapInTimeDoNotKeepARegionWaiting) {
+  const Pins pins = pin(chunks(0)).value();
   ASSERT_TRUE(cache_.reserve(4 * chunk));
   EXPECT_FALSE(pin(chunks(0)));
-  cache_.unpin(session, chunks(0));
+  cache_.unpin(pins);
   EXPECT_TRUE(cache_.try_claim(4 * chunk));
 }
 

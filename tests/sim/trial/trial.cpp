@@ -128,6 +128,7 @@ class Trial {
         plan.tamper_with_command(record);
       };
     workload_.favours_neighbours = plan.pairs;
+    world_.has_cards = plan.cards;
     world_.pair_bug = plan.pair_bug;
     workload_.favours_chats = plan.direct;
     world_.direct_bug = plan.direct_bug;

@@ -121,6 +121,7 @@ class Agent final : core::Host, core::Network, Station {
     ByteQueue partial;
     std::vector<std::shared_ptr<SendingLane>> sending;
     std::map<wire::SliceId, core::SliceJob> expected;
+    std::map<wire::SliceId, core::SliceJob> exposed;  ///< Those that a card can store.
   };
   struct Connection {
     SocketHandle socket;
@@ -208,15 +209,9 @@ class Agent final : core::Host, core::Network, Station {
   std::uint64_t received_on_lanes(wire::MachineId machine) override;
   Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed) override;
   [[nodiscard]] core::NetworkProperties properties() const override;
-  std::optional<core::MemoryKey> register_memory(core::SessionId session, wire::Extent memory,
-                                                 core::MemoryUse /*use*/) override;
-  void deregister_memory(core::MemoryKey key) override { registrations_.remove(key); }
-  void require_keys(const core::SliceJob& job) const;
   bool lacks_lanes(wire::MachineId machine) override;
   void open_lanes(wire::MachineId machine) override;
-  void send_slice(wire::MachineId machine, const core::SliceJob& job) override;
-  void expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
-  void forget_slice(wire::MachineId machine, wire::SliceId slice) override;
+  void queue_slice(wire::MachineId machine, const core::SliceJob& job);
   bool discard_slice(wire::MachineId machine, wire::SliceId slice) override;
   bool recall_slice(wire::SliceId slice) override;
   std::uint64_t take_stored_bytes(wire::SliceId slice) override;
@@ -235,11 +230,27 @@ class Agent final : core::Host, core::Network, Station {
   void pump_soon(wire::MachineId machine, const std::shared_ptr<SendingLane>& lane);
   void pump(wire::MachineId machine, const std::shared_ptr<SendingLane>& lane);
 
+  // agent_card.cpp
+  std::optional<core::MemoryKey> register_memory(core::SessionId session, wire::Extent memory,
+                                                 core::MemoryUse use, Access rights) override;
+  core::KeyState state_of(core::MemoryKey key, Access needed) override;
+  void deregister_memory(core::MemoryKey key) override;
+  std::optional<core::Opening> expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
+  void send_slice(wire::MachineId machine, const core::SliceJob& job) override;
+  void forget_slice(wire::MachineId machine, wire::SliceId slice) override;
+  bool is_being_revoked(wire::SliceId slice) override { return revoking_.contains(slice); }
+  bool takes_while_paused(const Socket& socket, const Segment& segment) override;
+  Instant use_keys(core::SliceJob& job, Access needed);
+  void revoke(wire::MachineId machine, const core::SliceJob& job, bool stores);
+  void stop_card(wire::MachineId machine, const Wires& wires);
+
   World& world_;
   Site site_;
   std::shared_ptr<const wire::JobTable> table_;
   wire::MachineId self_;
   net::Registrations registrations_;
+  std::set<core::MemoryKey> failing_keys_;
+  std::set<wire::SliceId> revoking_;
   Instant started_at_;
   Instant halted_at_;
   Instant ended_at_ = Instant::max();

@@ -84,13 +84,14 @@ void Agent::disconnect(wire::MachineId machine) {
   const auto wires = wires_.extract(machine);
   if (!wires) return;
   world_.timeline.trace("site {} disconnects machine {}", site_, machine.value);
-  for (const auto& lane : wires.mapped().sending) lane->jobs.clear();
   std::erase_if(connections_, [&](const auto& connection) {
     if (connection->machine != machine) return false;
     world_.network.close(connection->socket);
     if (connection->stuck) connection->stuck();
     return true;
   });
+  stop_card(machine, wires.mapped());
+  for (const auto& lane : wires.mapped().sending) lane->jobs.clear();
 }
 
 bool Agent::large_packets_are_stuck(wire::MachineId machine) {
@@ -168,6 +169,8 @@ std::optional<Site> Agent::reset_a_connection() {
 }
 
 void Agent::on_segment(const SocketHandle& socket, const Segment& segment) {
+  if (state_ == State::paused)
+    return on_piece(**std::ranges::find(connections_, socket, &Connection::socket), segment);
   handle([&] {
     if (segment.kind == Segment::Kind::greeting) {
       return on_caller(socket, decode<wire::Greeting>(segment.bytes));
@@ -258,31 +261,6 @@ core::NetworkProperties Agent::properties() const {
   return {.profile = profile, .has_direct_connections = !profile.emulated()};
 }
 
-std::optional<core::MemoryKey> Agent::register_memory(core::SessionId session, wire::Extent memory,
-                                                      core::MemoryUse /*use*/) {
-  const auto key = registrations_.add(session, memory);
-  world_.timeline.require(key.has_value(), "contract: site {} registered past its budget", site_);
-  return key;
-}
-
-void Agent::require_keys(const core::SliceJob& job) const {
-  world_.timeline.require(registrations_.allow(job),
-                          "contract: site {} posted a slice without its keys", site_);
-}
-
-void Agent::expect_slice(wire::MachineId machine, const core::SliceJob& job) {
-  require_keys(job);
-  world_.timeline.trace("site {} asks machine {} for {} B", site_, machine.value,
-                        job.memory.length);
-  wires_[machine].expected.emplace(job.slice, job);
-  ++slices_asked_for_;
-}
-
-void Agent::forget_slice(wire::MachineId machine, wire::SliceId slice) {
-  const bool unclaimed = wires_[machine].expected.erase(slice) == 1;
-  world_.timeline.require(unclaimed, "contract: a slice for site {} was sent and refused", site_);
-}
-
 bool Agent::discard_slice(wire::MachineId machine, wire::SliceId slice) {
   return wires_[machine].expected.erase(slice) == 1;
 }
@@ -318,8 +296,7 @@ void Agent::open_lanes(wire::MachineId machine) {
   while (wires_[machine].sending.size() < lanes_per_machine) add_lane(machine);
 }
 
-void Agent::send_slice(wire::MachineId machine, const core::SliceJob& job) {
-  require_keys(job);
+void Agent::queue_slice(wire::MachineId machine, const core::SliceJob& job) {
   world_.timeline.trace("site {} sends machine {} a slice of {} B", site_, machine.value,
                         job.memory.length);
   auto& lanes = wires_[machine].sending;
@@ -351,7 +328,7 @@ void Agent::pump(wire::MachineId machine, const std::shared_ptr<SendingLane>& la
                std::max<std::uint64_t>(world_.network.shape.segment_bytes, smallest_piece));
   Segment piece{Segment::Kind::piece,
                 std::vector<std::byte>(length),
-                {job.slice, static_cast<std::uint32_t>(job.memory.length), job.registered},
+                {job.slice, static_cast<std::uint32_t>(job.memory.length), job.registered, job.remote_key},
                 lane->done};
   const std::uint64_t address = job.memory.address + lane->done;
   if (!process_of(job.session).read(address, piece.bytes)) {
@@ -389,7 +366,7 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
     connection.held.clear();
     const bool may_be_given_up = machine != self_ || recalled_slices_.erase(piece.slice.slice) == 1;
     world_.timeline.require(
-        expected ? expected.mapped().memory.length == piece.slice.length : may_be_given_up,
+        expected ? expected.mapped().memory.length == piece.slice.length && expected.mapped().remote_key == piece.slice.remote_key : may_be_given_up,
         "contract: site {} got a slice unlike what it expected", site_);
   }
   if (!connection.landing) return;
@@ -416,6 +393,7 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
   }
   if (!written && connection.outcome == Cause::none) connection.outcome = Cause::bad_buffer;
   if (!last) return;
+  wires_[machine].exposed.erase(job.slice);
   handle_soon([this, machine, header = piece.slice, outcome = connection.outcome] {
     engine_->slice_landed(machine, header.slice, outcome, header.registered != 0);
   });

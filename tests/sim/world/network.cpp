@@ -216,6 +216,7 @@ void Network::attempt(const SocketHandle& socket) {
   socket->back_off = {};
   if (dialling) far.station = ports_[far.port].station;
   if (far.station == nullptr || !far.open) return refuse(socket);
+  if (far.station->takes_while_paused(far, socket->outgoing.front())) return deliver(socket);
   far.station->when_awake([this, socket] { deliver(socket); });
 }
 

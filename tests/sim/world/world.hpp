@@ -118,6 +118,7 @@ class World {
   /// For planting bugs. They may change a record that is being written, or empty it to lose it.
   std::function<void(Process&, Record&)> tamper_with_report;
   std::function<void(Process&, Record&)> tamper_with_command;
+  bool has_cards = false;  ///< Whether slices follow the rules of agent_card.cpp.
   Pairs::Bug pair_bug = Pairs::Bug::none;
   Direct::Bug direct_bug = Direct::Bug::none;
   /// Gives new ranks to the agent that `seat_again` has started. If empty, they attach at once.
