@@ -33,6 +33,25 @@ bool pulls() {
   return can_pin() && (forced.empty() || forced == "pull");
 }
 
+/// Only a card pins pages.
+TEST_F(Registration, AnAllocationThatHasBeenFreedIsRegisteredAnewOnACard) {
+  const std::string network = setting("ORRERY_NETWORK");
+  const bool has_card = !network.empty() && network != "native";
+  const auto cycle = [&](bool sends) {
+    for (const std::uint64_t seed : {1, 2, 3}) {
+      const Allocation memory = must(Allocation::create(block));
+      const std::uint64_t before = must(job().statistics()).registrations;
+      if (sends) fill(memory.bytes(), seed);
+      must((sends ? group.send(receiver, Tag{1}, memory.bytes(), {.protocol = Protocol::pull})
+                  : group.receive(sender, Tag{1}, memory.bytes()))
+               .wait());
+      EXPECT_TRUE(is_filled(memory.bytes(), seed));
+      EXPECT_TRUE(!has_card || !pulls() || must(job().statistics()).registrations > before);
+    }
+  };
+  play([&] { cycle(true); }, [&] { cycle(false); });
+}
+
 TEST_F(Registration, ACachedOneNeverServesOldPages) {
   const auto cycle = [&](bool sends) {
     const Span memory = fresh_pages(block, read_write);
