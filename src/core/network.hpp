@@ -123,8 +123,8 @@ class Network {
   /// How much the control connection took. If not all, `Engine::writable` follows.
   virtual std::size_t transmit(wire::MachineId machine, ByteView bytes) = 0;
   /// Ends the control connection, any dial and all bulk lanes, and drops their slice jobs. On
-  /// return, none of those touches memory any more, unless it is stranded or being revoked. Their events may
-  /// still arrive.
+  /// return, none of those touches memory any more, unless it is stranded or being revoked. Their
+  /// events may still arrive.
   virtual void disconnect(wire::MachineId machine) = 0;
 
   // Registration. The core keeps the sum of all ranges within the pin budget.

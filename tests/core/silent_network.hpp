@@ -24,7 +24,10 @@ struct SilentNetwork final : core::Network {
     return registrations[key].state(needed, page_changes, {});
   }
   void deregister_memory(core::MemoryKey key) override { registrations.remove(key); }
-  std::optional<core::Opening> expect_slice(wire::MachineId /*machine*/, const core::SliceJob& job) override { return core::Opening{.registered = job.registered}; }
+  std::optional<core::Opening> expect_slice(wire::MachineId /*machine*/,
+                                            const core::SliceJob& job) override {
+    return core::Opening{.registered = job.registered};
+  }
   void send_slice(wire::MachineId /*machine*/, const core::SliceJob& /*job*/) override {}
   void forget_slice(wire::MachineId /*machine*/, wire::SliceId /*slice*/) override {}
 

@@ -169,7 +169,8 @@ void CheckingHost::send_slice(wire::MachineId machine, const core::SliceJob& job
   connections[machine].sending.push_back(job);
 }
 
-std::optional<core::Opening> CheckingHost::expect_slice(wire::MachineId machine, const core::SliceJob& job) {
+std::optional<core::Opening> CheckingHost::expect_slice(wire::MachineId machine,
+                                                        const core::SliceJob& job) {
   check(job.session, job.memory, Access::write);
   ORRERY_INVARIANT(registrations_.allow(job));
   connections[machine].expected.push_back(job);

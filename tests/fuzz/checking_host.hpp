@@ -78,14 +78,16 @@ class CheckingHost final : public core::Host, public core::Network {
     return {.has_direct_connections = true};
   }
   std::optional<core::MemoryKey> register_memory(core::SessionId session, wire::Extent memory,
-                                                 core::MemoryUse /*use*/, Access /*rights*/) override {
+                                                 core::MemoryUse /*use*/,
+                                                 Access /*rights*/) override {
     return registrations_.add(session, memory);
   }
   void deregister_memory(core::MemoryKey key) override { registrations_.remove(key); }
   bool still_reads(std::uint64_t slice_ack) override;
   bool still_stores(wire::SliceId slice) override;
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override;
-  std::optional<core::Opening> expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
+  std::optional<core::Opening> expect_slice(wire::MachineId machine,
+                                            const core::SliceJob& job) override;
   void forget_slice(wire::MachineId machine, wire::SliceId slice) override;
   std::uint64_t random() override { return ++last_key; }
 

@@ -60,7 +60,9 @@ class Conformance : public testing::TestWithParam<std::tuple<std::size_t, bool>>
                        .memory = {test::address_of(part(buffer, slice).data()), slice_bytes},
                        .registered = slice % 2 == 1};
     if (job.registered)
-      job.keys = {machine->register_memory({}, job.memory, core::MemoryUse::slices, Access::read_write).value()};
+      job.keys = {
+          machine->register_memory({}, job.memory, core::MemoryUse::slices, Access::read_write)
+              .value()};
     return job;
   }
   static ByteView part(ByteView buffer, std::uint64_t slice) {
@@ -186,7 +188,8 @@ TEST_P(Conformance, AMachineCopiesToItselfWithNoConnection) {
 TEST_P(Conformance, OneKeyServesAllSlicesOfARegion) {
   connect();
   const wire::Extent region{test::address_of(target.data()), target.size()};
-  const core::MemoryKey key = b->register_memory({}, region, core::MemoryUse::region, Access::write).value();
+  const core::MemoryKey key =
+      b->register_memory({}, region, core::MemoryUse::region, Access::write).value();
   ASSERT_TRUE(run_until([&] { return b->state_of(key, Access::write) == core::KeyState::ready; }));
   for (std::uint64_t slice = 1; slice <= slice_count; ++slice) {
     transfer(b, job(a, source, slice),
@@ -208,8 +211,8 @@ TEST_P(Conformance, TheWholePinBudgetCanBeRegisteredAgainAndAgain) {
   Machine machine({0}, small, secret);
   for (const auto use :
        {core::MemoryUse::region, core::MemoryUse::slices, core::MemoryUse::region}) {
-    const auto key =
-        machine->register_memory({}, {test::address_of(target.data()), target.size()}, use, Access::read_write);
+    const auto key = machine->register_memory({}, {test::address_of(target.data()), target.size()},
+                                              use, Access::read_write);
     ASSERT_TRUE(key);
     machine->deregister_memory(*key);
   }

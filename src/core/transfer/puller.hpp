@@ -285,7 +285,7 @@ class Puller final : CopyClient {
   [[nodiscard]] static bool is_congested(const Transfer& transfer);
   void resume_congested();
   std::optional<Opening> expect_on_lane(Machine& machine, Route& route, Slice& slice,
- const wire::FetchFrame& fetch);
+                                        const wire::FetchFrame& fetch);
   void send_fetch(Machine& machine, Slice& slice, wire::FetchFrame fetch, Opening opening);
 
   // In puller_landing.cpp.

@@ -60,8 +60,8 @@ class Regions {
     wire::Extent memory;
     Access access;
     Stage stage = Stage::registering;
-    bool has_claimed = false;  ///< Whether it has its share of the pin budget.
-    std::optional<MemoryKey> memory_key;  ///< Nothing if the network has refused it.
+    bool has_claimed = false;                ///< Whether it has its share of the pin budget.
+    std::optional<MemoryKey> memory_key;     ///< Nothing if the network has refused it.
     std::optional<wire::RequestId> request;  ///< The one that waits for this stage to end.
     std::uint32_t holds = 0;
     std::optional<Instant> withdrawn_at;

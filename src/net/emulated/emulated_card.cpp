@@ -122,7 +122,10 @@ std::optional<core::Opening> EmulatedCard::expect_slice(wire::MachineId machine,
   keyed.remote_key = {++last_remote_key_.value};
   const auto opening = TcpNetwork::expect_slice(machine, keyed);
   if (ready_at <= Clock::now()) return opening;
-  report_at(ready_at, {.kind = Event::Kind::opened, .machine = machine, .number = job.slice.value, .opening = opening.value()});
+  report_at(ready_at, {.kind = Event::Kind::opened,
+                       .machine = machine,
+                       .number = job.slice.value,
+                       .opening = opening.value()});
   return std::nullopt;
 }
 

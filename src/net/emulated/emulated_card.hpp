@@ -2,10 +2,10 @@
 // latency and rate. docs/profiles.md has the figures.
 //
 // The card hands out keys under the pin budget, and checks those of every slice: their rights, and
-// in the allocator's memory their pages. Other memory it treats as paged on demand. Each slice has a
-// remote key, which works until a revocation has ended. TCP moves the
-// bytes underneath, and the card holds each step in its queue until the profile's network would
-// have taken it. Copies within the machine are never slowed.
+// in the allocator's memory their pages. Other memory it treats as paged on demand. Each slice has
+// a remote key, which works until a revocation has ended. TCP moves the bytes underneath, and the
+// card holds each step in its queue until the profile's network would have taken it. Copies within
+// the machine are never slowed.
 #pragma once
 
 #include <set>
@@ -39,7 +39,8 @@ class EmulatedCard final : public TcpNetwork, Listener {
   core::KeyState state_of(core::MemoryKey key, Access needed) override;
   void deregister_memory(core::MemoryKey key) override { registrations_.remove(key); }
 
-  std::optional<core::Opening> expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
+  std::optional<core::Opening> expect_slice(wire::MachineId machine,
+                                            const core::SliceJob& job) override;
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void forget_slice(wire::MachineId machine, wire::SliceId slice) override;
   bool is_being_revoked(wire::SliceId slice) override { return revoking_.contains(slice); }

@@ -55,7 +55,9 @@ class Registrations {
     wire::Extent rest = job.memory;
     for (const core::MemoryKey key : job.keys) {
       const auto found = ranges_.find(key.value);
-      if (found == ranges_.end() || found->second.session != job.session || !found->second.allows(needed)) return false;
+      if (found == ranges_.end() || found->second.session != job.session ||
+          !found->second.allows(needed))
+        return false;
       const wire::Extent range = found->second.memory;
       const std::uint64_t offset = rest.address - range.address;
       if (offset > range.length) return false;

@@ -139,7 +139,8 @@ Lane::Step ReceivingLane::read_header() {
   slice_.target = claim(slice_.header.content.slice);
   if (!slice_.target) return Step::moved;
   const core::SliceJob& job = slice_.target->job;
-  if (job.memory.length != slice_.length() || job.remote_key != slice_.header.content.remote_key) return Step::broke;
+  if (job.memory.length != slice_.length() || job.remote_key != slice_.header.content.remote_key)
+    return Step::broke;
   slice_.sum = summing_.begin(job);
   // A write to a fine-grained layout can't be corrected, so its bytes too are checked first.
   const bool is_held = job.guarded || wire::is_fine_grained(job.memory.address);

@@ -216,7 +216,8 @@ void TcpNetwork::send_slice(wire::MachineId machine, const core::SliceJob& job) 
   if (const auto lane = lanes_->send(machine, client_->end_of(job))) dial_lane(machine, *lane);
 }
 
-std::optional<core::Opening> TcpNetwork::expect_slice(wire::MachineId machine, const core::SliceJob& job) {
+std::optional<core::Opening> TcpNetwork::expect_slice(wire::MachineId machine,
+                                                      const core::SliceJob& job) {
   lanes_->note_use(machine);
   lanes_->board().expect(machine, client_->end_of(job));
   return core::Opening{job.remote_key, job.registered};

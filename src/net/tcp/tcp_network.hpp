@@ -47,13 +47,14 @@ class TcpNetwork : public Backend {
   void disconnect(wire::MachineId machine) override;
 
   std::optional<core::MemoryKey> register_memory(core::SessionId /*session*/,
-                                                 wire::Extent /*memory*/,
-                                                 core::MemoryUse /*use*/, Access /*rights*/) override {
+                                                 wire::Extent /*memory*/, core::MemoryUse /*use*/,
+                                                 Access /*rights*/) override {
     return core::MemoryKey{};
   }
   void deregister_memory(core::MemoryKey /*key*/) override {}
 
-  std::optional<core::Opening> expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
+  std::optional<core::Opening> expect_slice(wire::MachineId machine,
+                                            const core::SliceJob& job) override;
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void open_lanes(wire::MachineId machine) override;
   bool lacks_lanes(wire::MachineId machine) override {

@@ -17,8 +17,9 @@ class Arena {
   /// Made on first use, and never destroyed. A forked child gets one of its own.
   static Result<Arena*> of_this_process(Operation operation);
 
-  /// The file's last page is not handed out, as it holds ipc/heir_mark.hpp and ipc/page_changes.hpp. The first
-  /// `unmapped_bytes` of the range are mapped only as they are handed out.
+  /// The file's last page is not handed out, as it holds ipc/heir_mark.hpp and
+  /// ipc/page_changes.hpp. The first `unmapped_bytes` of the range are mapped only as they are
+  /// handed out.
   Arena(Descriptor file, Mapping mapping, std::uint64_t unmapped_bytes);
 
   [[nodiscard]] const Descriptor& file() const { return file_; }

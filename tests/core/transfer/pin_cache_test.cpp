@@ -36,7 +36,8 @@ class CachedPins : public testing::Test {
     return network_.registered_bytes - before;
   }
 
-  std::optional<Pins> pin(wire::Extent memory, SessionId user = session, Access rights = Access::read) {
+  std::optional<Pins> pin(wire::Extent memory, SessionId user = session,
+                          Access rights = Access::read) {
     SliceJob job{.session = user, .memory = memory};
     const Pins pins = cache_.pin(job, rights);
     EXPECT_EQ(job.registered, pins.count > 0);

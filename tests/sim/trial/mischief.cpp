@@ -22,6 +22,7 @@ Mischief::Mischief(World& world, Workload& workload, Temper temper, bool suspend
     populate(successor, predecessor, {});
   };
   world_.after_step = [this](Agent& agent) {
+    if (agent.has_exposed_slices() && random_.one_in(50)) meet_the_card(agent.site());
     if (steps_left_ == 0 || --steps_left_ > 0) return;
     world_.timeline.after(random_.up_to(world_.loop_time),
                           [this, site = agent.site()] { strike(site); });
@@ -77,6 +78,18 @@ void Mischief::strike(Site site) {
   if (choice < 14) return kill_rank(site);
   if (choice < 16) return replace_agent(site);
   restart_machine(site, choice == 18);
+}
+
+/// Few faults would fall by chance into the time for which a remote key works.
+void Mischief::meet_the_card(Site site) {
+  world_.timeline.after(random_.up_to(2 * world_.network.shape.latency), [this, site] {
+    if (relented_ || world_.now() < busy_until_ ||
+        world_.agent(site).state() != Agent::State::running)
+      return;
+    if (random_.one_in(2)) return strike(site);
+    ++faults_;
+    pause(site);
+  });
 }
 
 /// Lengths near that of a lease are the hardest: one side may give up, and the other not.

@@ -33,6 +33,7 @@ class Mischief {
  private:
   void arm_again();
   void strike(Site site);
+  void meet_the_card(Site site);
   Duration some_length();
   void undo_after(Duration length, Action remedy);
   Site another_site(Site site);

@@ -29,7 +29,7 @@ struct TrialPlan {
   bool direct = false;  ///< Gives pairs direct connections, and favours their small messages.
   Direct::Bug direct_bug = Direct::Bug::none;
   bool suspensions = false;  ///< Favours suspensions of the whole job.
-  bool cards = false;  ///< Gives the machines cards, with the rules of real ones.
+  bool cards = false;        ///< Gives the machines cards, with the rules of real ones.
   /// In seconds. The faults, and the times between them, grow and shrink with it.
   std::uint64_t error_deadline = TimeLimit::usual_seconds;
   bool verbose = false;

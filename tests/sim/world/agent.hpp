@@ -97,6 +97,8 @@ class Agent final : core::Host, core::Network, Station {
   /// The slots of the processes that would outlive this agent.
   [[nodiscard]] std::set<wire::Slot> present_slots() const;
   [[nodiscard]] bool has_heard_leave_of(const Process& leaver) const;
+  /// Whether its card may store a slice at any moment.
+  [[nodiscard]] bool has_exposed_slices() const;
   [[nodiscard]] std::uint64_t slices_asked_for() const { return slices_asked_for_; }
   [[nodiscard]] std::uint64_t lent_bytes() const { return lent_bytes_; }
   /// Only while the agent is alive.
@@ -235,7 +237,8 @@ class Agent final : core::Host, core::Network, Station {
                                                  core::MemoryUse use, Access rights) override;
   core::KeyState state_of(core::MemoryKey key, Access needed) override;
   void deregister_memory(core::MemoryKey key) override;
-  std::optional<core::Opening> expect_slice(wire::MachineId machine, const core::SliceJob& job) override;
+  std::optional<core::Opening> expect_slice(wire::MachineId machine,
+                                            const core::SliceJob& job) override;
   void send_slice(wire::MachineId machine, const core::SliceJob& job) override;
   void forget_slice(wire::MachineId machine, wire::SliceId slice) override;
   bool is_being_revoked(wire::SliceId slice) override { return revoking_.contains(slice); }

@@ -98,6 +98,11 @@ void Agent::forget_slice(wire::MachineId machine, wire::SliceId slice) {
   if (const auto job = wires_[machine].exposed.extract(slice)) revoke(machine, job.mapped(), false);
 }
 
+bool Agent::has_exposed_slices() const {
+  return world_.has_cards &&
+         std::ranges::any_of(wires_, [](const auto& to) { return !to.second.exposed.empty(); });
+}
+
 bool Agent::takes_while_paused(const Socket& socket, const Segment& segment) {
   if (state_ != State::paused || segment.kind != Segment::Kind::piece || !holdups_.empty())
     return false;

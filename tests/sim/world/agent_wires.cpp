@@ -169,8 +169,11 @@ std::optional<Site> Agent::reset_a_connection() {
 }
 
 void Agent::on_segment(const SocketHandle& socket, const Segment& segment) {
-  if (state_ == State::paused)
+  if (state_ == State::paused) {
+    world_.timeline.trace("site {} is paused, and its card stores {} B", site_,
+                          segment.bytes.size());
     return on_piece(**std::ranges::find(connections_, socket, &Connection::socket), segment);
+  }
   handle([&] {
     if (segment.kind == Segment::Kind::greeting) {
       return on_caller(socket, decode<wire::Greeting>(segment.bytes));
@@ -326,10 +329,11 @@ void Agent::pump(wire::MachineId machine, const std::shared_ptr<SendingLane>& la
   const std::uint64_t length =
       std::min(job.memory.length - lane->done,
                std::max<std::uint64_t>(world_.network.shape.segment_bytes, smallest_piece));
-  Segment piece{Segment::Kind::piece,
-                std::vector<std::byte>(length),
-                {job.slice, static_cast<std::uint32_t>(job.memory.length), job.registered, job.remote_key},
-                lane->done};
+  Segment piece{
+      Segment::Kind::piece,
+      std::vector<std::byte>(length),
+      {job.slice, static_cast<std::uint32_t>(job.memory.length), job.registered, job.remote_key},
+      lane->done};
   const std::uint64_t address = job.memory.address + lane->done;
   if (!process_of(job.session).read(address, piece.bytes)) {
     piece.source =
@@ -365,9 +369,10 @@ void Agent::on_piece(Connection& connection, const Segment& piece) {
     connection.outcome = Cause::none;
     connection.held.clear();
     const bool may_be_given_up = machine != self_ || recalled_slices_.erase(piece.slice.slice) == 1;
-    world_.timeline.require(
-        expected ? expected.mapped().memory.length == piece.slice.length && expected.mapped().remote_key == piece.slice.remote_key : may_be_given_up,
-        "contract: site {} got a slice unlike what it expected", site_);
+    world_.timeline.require(expected ? expected.mapped().memory.length == piece.slice.length &&
+                                           expected.mapped().remote_key == piece.slice.remote_key
+                                     : may_be_given_up,
+                            "contract: site {} got a slice unlike what it expected", site_);
   }
   if (!connection.landing) return;
   const core::SliceJob& job = *connection.landing;

@@ -20,7 +20,7 @@ class Memory {
     std::vector<std::byte> target;  ///< The content, if the agent may write it.
     Region* region = nullptr;
     bool unmapped = false;
-    bool pooled = false;  ///< Whether it is the library's copy in the send pool.
+    bool pooled = false;       ///< Whether it is the library's copy in the send pool.
     std::uint64_t serial = 0;  ///< Each block has new pages, and these count from 1.
 
     [[nodiscard]] ByteView bytes() const { return source.empty() ? target : source; }

@@ -72,7 +72,9 @@ class Station {
   /// While it is awake. Returns whether it answers.
   virtual bool on_knock(const wire::Greeting& /*greeting*/) { return false; }
   /// Whether a card takes the segment without the station, which is paused.
-  virtual bool takes_while_paused(const Socket& /*socket*/, const Segment& /*segment*/) { return false; }
+  virtual bool takes_while_paused(const Socket& /*socket*/, const Segment& /*segment*/) {
+    return false;
+  }
   /// These come only then or while the station is awake, and for sockets that it has not closed.
   virtual void on_segment(const SocketHandle& socket, const Segment& segment) = 0;
   virtual void on_room(const SocketHandle& socket) = 0;
