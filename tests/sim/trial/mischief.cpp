@@ -22,7 +22,7 @@ Mischief::Mischief(World& world, Workload& workload, Temper temper, bool suspend
     populate(successor, predecessor, {});
   };
   world_.after_step = [this](Agent& agent) {
-    if (agent.has_exposed_slices() && random_.one_in(50)) meet_the_card(agent.site());
+    if (agent.has_exposed_slices() && random_.one_in(10)) meet_the_card(agent.site());
     if (steps_left_ == 0 || --steps_left_ > 0) return;
     world_.timeline.after(random_.up_to(world_.loop_time),
                           [this, site = agent.site()] { strike(site); });
