@@ -69,6 +69,15 @@ TEST(Roll, StewardsThatHaveAllForgottenTheJobDoNotBeginItAnew) {
   EXPECT_EQ(ruling.outcome, 1);
 }
 
+TEST(Roll, MachinesWithDifferentOptionsBeginNothing) {
+  std::vector roll(
+      2, RollEntry{.course = {.places = 1, .ranks_per_machine = 8}, .leases_are_over = 1});
+  EXPECT_EQ(rule_on(roll, 1).step, begin);
+  roll[1].course.ranks_per_machine = 4;
+  EXPECT_EQ(rule_on(roll, 1).step, end);
+  EXPECT_EQ(rule_on(roll, 1).outcome, 2);
+}
+
 TEST(Rerun, LaterAttemptsHaveTheirOwnNumberCommandAndSecret) {
   const std::string show = "echo $0 $ORRERY_ATTEMPT $ORRERY_RANK/$ORRERY_SIZE $ORRERY_SECRET";
   Words words = orrery_run("--machines 3 --spare-machines 1 --on-failure rerun",

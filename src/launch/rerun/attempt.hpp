@@ -12,7 +12,7 @@ namespace orrery::launch {
 
 /// For how long a machine may work after the others last answered it. It outlasts the loss of a
 /// spare, and the forming of the next generation.
-inline constexpr TimeLimit attempt_lease = error_deadline + 2s;
+inline constexpr TimeLimit attempt_lease = error_deadline + 750ms + at_most(1250ms);
 
 class Attempt {
  public:

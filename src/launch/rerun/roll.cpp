@@ -46,12 +46,15 @@ Ruling rule_on(std::span<const RollEntry> roll, std::uint32_t generation) {
   for (const RollEntry& entry : roll) {
     // Work that is done counts for more than a signal that came too late.
     if (entry.outcome == 0 || ruling.outcome < 0) ruling.outcome = entry.outcome;
+    ruling.options_differ |=
+        course.attempt == 0 && entry.course.places > 0 && entry.course != course;
     if (place_in(course, entry) < 0) continue;
     ++present;
     has_failed |= entry.has_failed != 0;
     if (ruling.failure == 0) ruling.failure = entry.failure;
   }
   ruling.lacks_a_machine = course.attempt > 0 && present < course.places;
+  if (ruling.options_differ) ruling.outcome = exit_status::bad_usage;
   if (ruling.failure == 0) ruling.failure = exit_status::failed;
   const auto take = [&ruling](Ruling::Step step) {
     ruling.step = step;

@@ -17,6 +17,7 @@ struct Course {
   std::int32_t ranks_per_machine = 0;
   std::int32_t reruns_left = 0;
   std::uint32_t generation = 0;  ///< Of the stewards' team, when the attempt began.
+  friend bool operator==(const Course&, const Course&) = default;
 };
 
 struct RollEntry {
@@ -43,6 +44,7 @@ struct Ruling {
   Step step = Step::wait;
   Course course;
   bool lacks_a_machine = false;
+  bool options_differ = false;
   int failure = 0;
   int outcome = RollEntry::none;
   std::vector<std::size_t> roster;  ///< For `begin`: each place's index in the roll.

@@ -18,7 +18,7 @@
 namespace orrery::launch {
 namespace {
 
-constexpr Duration roll_interval = 250ms;
+constexpr TimeLimit roll_interval = 100ms + at_most(150ms);
 constexpr int rolls_per_comparison = 12;
 
 int number_in(const char* variable) {
@@ -97,7 +97,7 @@ class Steward {
       if (calls % rolls_per_comparison == 0 && std::ssize(roll) > ruling.course.places &&
           !compare_paces(group, roll))
         return;
-      std::this_thread::sleep_for(roll_interval);
+      std::this_thread::sleep_for(roll_interval.get());
     }
   }
 
@@ -108,6 +108,8 @@ class Steward {
     own_.outcome = static_cast<std::int16_t>(ruling.outcome);
     if (ruling.step == stop) attempt_.stop(ruling.lacks_a_machine);
     if (ruling.step == end && ruling.outcome != 0) attempt_.end_job(ruling.outcome);
+    if (ruling.options_differ && own_index == 0)
+      report("--ranks-per-machine, --spare-machines and --reruns must be the same on all machines");
     if (ruling.step != begin) return;
     if (own_index == 0 && ruling.course.attempt > 1) announce(ruling, roll);
     const auto place = std::ranges::find(ruling.roster, own_index);
