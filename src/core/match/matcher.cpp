@@ -80,8 +80,10 @@ void Matcher::execute(const wire::CancelCommand& command) {
   if (!cancel || command.abandon != 0) cancel = command;
 }
 
+/// The agent need not hear of MPI's communicators, as it watches all of MPI's world in any case.
 void Matcher::execute(const wire::EnrollCommand& command) {
-  if (command.change != wire::Enrolment::watch) output_.submit(command);
+  if (command.change != wire::Enrolment::watch && !wire::is_of_mpi(command.context))
+    output_.submit(command);
   defers() ? defer(command) : start(command);
 }
 
@@ -381,7 +383,8 @@ bool Matcher::watch_sources(const wire::ReceiveCommand& command) {
 
 void Matcher::watch_members(Context context) {
   ContextMembers* members = contexts_.members(context);
-  if (members == nullptr || std::exchange(members->watched, true)) return;
+  if (members == nullptr || std::exchange(members->watched, true) || wire::is_of_mpi(context))
+    return;
   output_.submit(wire::EnrollCommand{
       .change = wire::Enrolment::watch, .peer = wire::any_peer, .context = context});
 }
