@@ -61,11 +61,18 @@ Segment::Obstacle Segment::read(std::size_t member, std::size_t phase, std::size
           news_of_modes(signature_, theirs)};
 }
 
-/// It looks at every line each time, so that their misses overlap.
+/// It looks at several lines each time, so that their misses overlap, but not again at those that
+/// it has passed. So a look among many members costs no more than among few.
 bool Segment::has_news() const {
-  bool are_there = true;
-  for (const Member& member : awaited_) are_there &= has_published(member, awaited_phase_);
-  return are_there || std::ranges::any_of(awaited_, &Member::has_withdrawn);
+  constexpr std::size_t lines_at_once = 16;
+  while (!awaited_.empty()) {
+    const auto next = awaited_.first(std::min(lines_at_once, awaited_.size()));
+    bool are_there = true;
+    for (const Member& member : next) are_there &= has_published(member, awaited_phase_);
+    if (!are_there) return std::ranges::any_of(next, &Member::has_withdrawn);
+    awaited_ = awaited_.subspan(next.size());
+  }
+  return true;
 }
 
 bool Segment::awaits(int rank) const {

@@ -26,7 +26,7 @@ namespace orrery::collective {
 class Segment {
  public:
   /// Each member reads a line of every other, and has to have mapped its memory.
-  static constexpr std::size_t most_members = 64;
+  static constexpr std::size_t most_members = 128;
   static constexpr std::size_t longest_publication = 64 * kibibyte;
   static constexpr std::size_t phases = 3;  ///< The first is the entry.
 
@@ -101,7 +101,7 @@ class Segment {
   std::uint64_t round_ = 0;
   std::uint64_t succeeded_ = 0;
   Signature signature_;
-  std::span<const Member> awaited_;
+  mutable std::span<const Member> awaited_;
   std::size_t awaited_phase_ = 0;
 };
 

@@ -135,8 +135,7 @@ void PairSender::wake(wire::PeerId peer) {
 bool PairSender::shares_pool_with(wire::PeerId peer) {
   Pair& pair = pair_with(peer);
   if (pair.writer) return pair.writer->ring().header().reads_pool != 0;
-  if (pair.refusals == 0) pair.until_asking = 0;
-  want(pair, 0);
+  want(pair, 0, messages_before_ring_);
   return false;
 }
 

@@ -58,9 +58,15 @@ class CollectiveQueue {
   std::byte* scratch(std::size_t length);
 
   std::shared_ptr<SegmentTable::Entry> segment;  ///< Null unless this member has a region.
-  std::uint64_t calls_without_segment = 0;
   /// A segment needs a pair ring from each member to each, so a group has to earn it.
-  std::uint64_t next_try_for_segment = 16;
+  struct Search {
+    std::size_t delay = 0;    ///< The first calls, which don't count.
+    std::uint64_t calls = 0;  ///< Without a segment. The next three are counts of those.
+    std::uint64_t next_try = 16;
+    std::uint64_t next_look = next_try;
+    std::uint64_t last_gain = next_try;
+    std::size_t readers = 0;  ///< Of this member's pool, at the last look.
+  } search_for_segment;
 
   // These are for a queue that no group has.
 

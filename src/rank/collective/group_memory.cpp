@@ -4,21 +4,37 @@ namespace orrery::rank {
 
 using collective::Segment;
 
-/// The tries become ever rarer, as a member may never have room.
+/// The tries become ever rarer, as a member may never have room. So do the looks for readers, once
+/// those find no more. Many members need many rings, and so wait for more calls.
 bool GroupMemory::wants_segment() {
-  CollectiveQueue& queue = group_.queue();
-  if (++queue.calls_without_segment < queue.next_try_for_segment) return false;
-  queue.next_try_for_segment += queue.next_try_for_segment / 4;
+  CollectiveQueue::Search& search = group_.queue().search_for_segment;
+  constexpr std::size_t most_without_delay = 32;
+  if (search.delay + most_without_delay < group_.topology().beside().size()) {
+    ++search.delay;
+    return false;
+  }
+  if (++search.calls >= search.next_look) {
+    const std::size_t readers = count_readers();
+    if (std::exchange(search.readers, readers) < readers) search.last_gain = search.calls;
+    search.next_look = search.calls + 1 + (search.calls - search.last_gain) / 4;
+  }
+  if (search.calls < search.next_try) return false;
+  search.next_try += search.next_try / 4;
   return is_readable_by_all();
 }
 
-/// It asks about every member, since that also has the missing ones map this endpoint's pool.
-bool GroupMemory::is_readable_by_all() {
-  return std::ranges::count_if(group_.topology().beside(), [&](int member) {
-           return Rank{member} != group_.self() &&
-                  !group_.session().shares_pool_with(
-                      group_.step_intent(Operation::send, Rank{member}));
-         }) == 0;
+/// A question about a member has that map this endpoint's pool. The agent refuses a flood of those,
+/// so the count stops after a few, and each member begins with another.
+std::size_t GroupMemory::count_readers() {
+  constexpr std::size_t most_asked_at_once = 8;
+  const std::span<const int> members = group_.topology().beside();
+  const std::size_t own = group_.topology().index_on_machine();
+  std::size_t readers = 1;
+  for (std::size_t step = 1; step < members.size() && step - readers < most_asked_at_once; ++step) {
+    const Rank member{members[(own + step) % members.size()]};
+    if (group_.session().shares_pool_with(group_.step_intent(Operation::send, member))) ++readers;
+  }
+  return readers;
 }
 
 collective::RegionPlace GroupMemory::offer_region() {

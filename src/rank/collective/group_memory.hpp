@@ -21,7 +21,8 @@ class GroupMemory final : public collective::GroupMemory {
   void withdraw_region() override;
 
  private:
-  bool is_readable_by_all();
+  std::size_t count_readers();
+  bool is_readable_by_all() { return count_readers() == group_.topology().beside().size(); }
   [[nodiscard]] SegmentTable::Key key() const {
     return {group_.queue().fingerprint, group_.queue().context};
   }

@@ -7,7 +7,8 @@ namespace orrery::rank {
 std::optional<collective::Failure> SegmentProbes::look(const collective::Segment& segment,
                                                        const collective::InFlight& messages,
                                                        Tag tag) {
-  constexpr Duration patience = 5ms;
+  // Many members are further apart, and would each probe for many.
+  const Duration patience = 1ms * std::max<int>(5, static_cast<int>(segment.members().size()));
   const Instant now = Clock::now();
   if (due_ == Instant{}) due_ = now + patience;
   if (now < due_) return std::nullopt;
