@@ -222,7 +222,7 @@ void alltoall(Schedule& schedule, const Layout& out, const Layout& in) {
 
 void tallied_alltoall(Schedule& schedule, const Layout& out, const Layout& in) {
   post_blocks(schedule, out, in);
-  schedule.settle_tally(tally_of(schedule.comm(), out, in, true));
+  schedule.settle_tally(tally_of(schedule.comm(), out, in, !schedule.is_blocking()));
 }
 
 /// Even an empty block is a message. Where the blocks vary, a receiver may offer more than is sent,

@@ -17,7 +17,7 @@ void scatter(Schedule& schedule, const Layout& all, const Block& part, int root)
 void allgather(Schedule& schedule, const Block& part, const Layout& all);
 void alltoall(Schedule& schedule, const Layout& out, const Layout& in);
 /// Only for a schedule that `can_run`. It sends no empty block, and fails at every member if the
-/// two ends of any block disagree.
+/// two ends of any block disagree. In a blocking call they need only agree on whether it is empty.
 void tallied_alltoall(Schedule& schedule, const Layout& out, const Layout& in);
 void exchange_with_neighbours(Schedule& schedule, const Layout& out, const Layout& in);
 void broadcast(Schedule& schedule, void* buffer, int count, MPI_Datatype type, int root);

@@ -109,11 +109,11 @@ void allgather(Schedule& schedule, const Block& part, const Layout& all) {
 
 /// In place, Orrery's would copy all blocks, where a swap between pairs copies one at a time.
 /// Where blocks vary, it would send the empty ones, which are often nearly all. That costs
-/// less than a tally only in shared memory.
+/// less than a tally only in shared memory. A blocking call may offer more room than is sent.
 void alltoall(Schedule& schedule, const Layout& out, const Layout& in) {
   if (out.is_in_place()) return coll::alltoall(schedule, out, in);
   if (in.has_one_length() && in[0].is_empty()) return;
-  if (!in.has_one_length() && !stays_in_shared_memory(schedule.comm()))
+  if (!in.has_one_length() && (schedule.is_blocking() || !stays_in_shared_memory(schedule.comm())))
     return tallied_alltoall(schedule, out, in);
   const PackedBlocks outgoing(schedule, out);
   const PackedBlocks incoming(schedule, in);

@@ -29,6 +29,7 @@ constexpr std::size_t long_allreduce = 128 << 10;
 /// With such an operator and a request, a member gathers all terms if they have at most this
 /// length.
 constexpr std::size_t most_gathered = 1 << 20;
+constexpr int most_in_turns = 4;
 
 template <typename Wanted>
 Wanted find(auto... arguments) {
@@ -38,6 +39,11 @@ Wanted find(auto... arguments) {
 // A condition is given the arguments of MPI's call.
 
 constexpr auto always = [](auto...) { return true; };
+
+/// Open MPI takes a turn with each member, even for an empty block. Among few, a tally costs more.
+constexpr auto if_among_many = [](const void* out, auto... rest) {
+  return out != MPI_IN_PLACE && ompi_comm_size(find<MPI_Comm>(rest...)) > most_in_turns;
+};
 
 constexpr auto has_predefined_operator = [](auto... arguments) {
   return orrery_is_predefined_operator(find<MPI_Op>(arguments...));
@@ -185,6 +191,7 @@ void route_blocking_calls(Table& table) {
   ORRERY_ROUTE_BLOCKING(barrier, native::barrier, always);
   ORRERY_ROUTE_BLOCKING(allgather, NativePlain::allgather, always);
   ORRERY_ROUTE_BLOCKING(allgatherv, NativeVarying::allgather, always);
+  ORRERY_ROUTE_BLOCKING(alltoallv, NativeVarying::alltoall, if_among_many);
   ORRERY_ROUTE_BLOCKING(reduce_scatter, native::reduce_scatter, has_predefined_operator);
   ORRERY_ROUTE_BLOCKING(reduce_scatter_block, native::reduce_scatter_block,
                         has_predefined_operator);

@@ -155,7 +155,6 @@ void Schedule::run_beside(std::function<Request(const Group&)> start) {
 }
 
 void Schedule::settle_tally(std::uint64_t tally) {
-  ORRERY_INVARIANT(mode_ != Mode::blocking);
   tally_ = tally;
   run_beside([this](const Group& group) {
     return group.start_allreduce(Bytes(&tally_, sizeof(tally_)), Bytes(&balance_, sizeof(balance_)),
@@ -189,6 +188,7 @@ void Schedule::wait() {
 void Schedule::add(const Step& step) {
   if (mode_ == Mode::blocking) {
     if (step.kind == Step::Kind::wait) finish();
+    if (step.kind == Step::Kind::balance && !has_failed()) pml::wait_until_ended(awaited());
     if (!has_failed()) note(take(step));
     return;
   }
