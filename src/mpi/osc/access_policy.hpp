@@ -26,8 +26,9 @@ class AccessPolicy {
     due_at_ = due_at_.value_or(now + patience) + static_cast<int>(length) * patience_per_byte;
   }
   [[nodiscard]] bool awaits_answer() const { return due_at_.has_value(); }
-  void note_answer(Instant now) {
-    const bool is_late = now > due_at_.value_or(now);
+  /// If the target `was_waiting`, the link or the host is to blame, and would delay a transfer too.
+  void note_answer(Instant now, bool was_waiting) {
+    const bool is_late = !was_waiting && now > due_at_.value_or(now);
     due_at_.reset();
     was_late_ = is_late && !was_late_;
     if (was_late_) return;

@@ -32,6 +32,37 @@ void abandon(std::vector<std::byte> buffer, MPI_Comm comm) {
   OBJ_RETAIN(comm);
 }
 
+int allgather(MPI_Comm comm, ConstBytes own, Bytes all) {
+  coll::Schedule schedule(comm, coll::Mode::blocking);
+  coll::native::allgather(schedule, {own.data(), own.size(), MPI_BYTE},
+                          {all.data(), static_cast<int>(own.size()), MPI_BYTE});
+  return schedule.finish();
+}
+
+/// Each machine gets every member's part, but most of a part's bytes are the same in all. So an
+/// allreduce finds those that have some bit both set and clear, and only they travel.
+int allgather_differences(MPI_Comm comm, std::span<const std::byte> own, std::span<std::byte> all) {
+  std::vector<std::byte> seen(own.begin(), own.end());
+  for (const std::byte each : own) seen.push_back(~each);
+  coll::Schedule schedule(comm, coll::Mode::blocking);
+  coll::native::allreduce(schedule, MPI_IN_PLACE, seen.data(), static_cast<int>(seen.size()),
+                          MPI_UINT8_T, MPI_BOR);
+  if (const int error = schedule.finish()) return error;
+  const auto differs = [&](std::size_t at) {
+    return (seen[at] & seen[own.size() + at]) != std::byte{};
+  };
+  std::vector<std::byte> mine;
+  for (std::size_t at = 0; at < own.size(); ++at) {
+    if (differs(at)) mine.push_back(own[at]);
+  }
+  std::vector<std::byte> theirs(mine.size() * ompi_comm_size(comm));
+  if (const int error = allgather(comm, std::span(mine), std::span(theirs))) return error;
+  for (auto next = theirs.begin(); !all.empty(); all = all.subspan(own.size())) {
+    for (std::size_t at = 0; at < own.size(); ++at) all[at] = differs(at) ? *next++ : own[at];
+  }
+  return MPI_SUCCESS;
+}
+
 }  // namespace
 
 Conference::Conference(Service* service, Lookout* lookout, MPI_Comm comm,
@@ -144,10 +175,8 @@ bool Conference::await(MPI_Request request) const {
 int Conference::gather(ConstBytes own, Bytes all) const {
   const int size = ompi_comm_size(comm_);
   if (pml::Messenger::instance != nullptr && size > 1) {
-    coll::Schedule schedule(comm_, coll::Mode::blocking);
-    coll::native::allgather(schedule, {own.data(), own.size(), MPI_BYTE},
-                            {all.data(), static_cast<int>(own.size()), MPI_BYTE});
-    return schedule.finish();
+    return size <= most_that_trade_directly ? allgather(comm_, own, all)
+                                            : allgather_differences(comm_, own, all);
   }
   Trade trade(*this, own);
   if (size <= most_that_trade_directly) {

@@ -30,7 +30,7 @@ using Clock = std::chrono::steady_clock;
 /// A process, by its place among all that this one has met. This one is 0.
 using Peer = Rank;
 
-/// Only `wait`, `remind` and `ring_uses` may be called beside another call.
+/// Only `wait`, `remind`, `is_attended` and `ring_uses` may be called beside another call.
 class Exchange {
  public:
   static constexpr std::size_t longest_parcel = 128 << 10;
@@ -71,6 +71,8 @@ class Exchange {
   void dispatch();
   /// Does a bounded amount of work, and returns whether there was any.
   bool advance(Listener& listener);
+  /// The part of that which only looks at shared memory.
+  bool take_ring_parcels(Listener& listener);
   /// Returns early if something arrives.
   void wait(Timeout timeout) const;
   /// Shows a wait for that peer, or for `any_source`, to `orrery status`. It finds no message.
@@ -79,6 +81,8 @@ class Exchange {
   }
   /// Has the next `advance` look at everything, even if nothing has arrived.
   void remind() const { shared_->due.fetch_or(all_cookies); }
+  /// Whether the application is waiting here, and so answers as soon as the network lets it.
+  [[nodiscard]] std::atomic<bool>& is_attended() const { return shared_->is_attended; }
   [[nodiscard]] bool is_sending() const { return !departures_.empty(); }
 
   /// Whether so much waits to leave that a long answer to that peer had better not be made yet. One
@@ -116,6 +120,7 @@ class Exchange {
   struct Shared {
     std::atomic<unsigned> due;  ///< The bits of the cookies that `wait` has taken.
     std::atomic<std::uint64_t> ring_uses;
+    std::atomic<bool> is_attended;
     std::optional<Inlets> inlets;
   };
 
@@ -136,7 +141,6 @@ class Exchange {
 
   char* append_in_ring(Peer to, std::size_t length);
   void publish(Peer to);
-  bool take_ring_parcels(Listener& listener);
   void note_ring_use() { shared_->ring_uses.store(ring_uses() + 1, std::memory_order_relaxed); }
   void send(Peer to);
   void depart(Peer to, Tag number, std::shared_ptr<Parcel> parcel);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "mpi/told_loss.hpp"
+
 namespace orrery::mpi::osc {
 namespace {
 
@@ -126,7 +128,7 @@ int query_shared(MPI_Win handle, int rank, std::size_t* size, int* unit, void* s
 int free_window(MPI_Win handle) {
   const bool finalizing = ompi_mpi_state >= OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT;
   const int error = finalizing ? MPI_SUCCESS : of(handle).finish();
-  of(handle).close(finalizing || error != MPI_SUCCESS);
+  of(handle).close(finalizing ? !have_all_finalized : error != MPI_SUCCESS);
   module_of(handle).region.reset();
   if (error == MPI_SUCCESS && !finalizing) of(handle).remove_header(module_of(handle).header);
   if (error == MPI_SUCCESS) delete &module_of(handle);

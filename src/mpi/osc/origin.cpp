@@ -8,8 +8,8 @@ namespace {
 
 /// Below this, the copies into a parcel and out of it cost less than a transfer of its own.
 constexpr std::size_t short_access = 16 << 10;
-/// Up to here they still do for a single access, if its target is waiting in MPI.
-constexpr std::size_t longest_in_records = 256 << 10;
+/// Up to here they still do if the target is waiting in MPI.
+constexpr std::size_t longest_in_records = 512 << 10;
 
 int error_of(const Result<Completion>& outcome) {
   if (outcome) return MPI_SUCCESS;
@@ -39,17 +39,14 @@ char* Origin::issue(int target, Record record, Expectation expectation) {
   return roster_.tell(target, record);
 }
 
-/// A short access stays behind the records before it. A ring also suits a burst, as long as the
-/// target keeps up. A program that asks for a request means to compute meanwhile, and so probably
+/// A short access stays behind the records before it. A program that asks for a request means to compute meanwhile, and so probably
 /// does its target.
 bool Origin::prefers_records(Ledger& ledger, const PlainAccess& access) const {
   const std::size_t length = access.bytes.size();
-  const bool has_records = ledger.has_records();
-  if (length < short_access && (!access.reads || has_records)) return true;
+  if (length < short_access && (!access.reads || ledger.has_records())) return true;
   const Outlet* ring = roster_.outlet_to(access.target);
-  const bool is_in_burst = length >= short_access && (has_records || !ledger.transfers.empty());
   if (length > longest_in_records || access.request != nullptr ||
-      (ring != nullptr ? ring->is_stalled : is_in_burst) || ledger.policy.take_transfer())
+      (ring != nullptr && ring->is_stalled) || ledger.policy.take_transfer())
     return false;
   ledger.policy.note_record(Clock::now(), length);
   return true;
@@ -178,7 +175,7 @@ void Origin::end_epoch(int target) {
 void Origin::take_answer(const Record& record, Body payload) {
   Ledger& ledger = ledgers_[record.sender];
   if (ledger.awaited.empty()) return;
-  if (ledger.policy.awaits_answer()) ledger.policy.note_answer(Clock::now());
+  if (ledger.policy.awaits_answer()) ledger.policy.note_answer(Clock::now(), record.fetches);
   const Expectation& expectation = ledger.awaited.front().expectation;
   scatter(payload.data(), payload.size(), expectation.result, expectation.pieces);
   if (record.effect != Effect::none) failed_stores[record.sender] = record.detail;

@@ -5,6 +5,12 @@
 #include "mpi/osc/window.hpp"
 
 namespace orrery::mpi::osc {
+namespace {
+
+/// With fewer members beyond its neighbours, a rank is quicker if it asks them all by itself.
+constexpr int fewest_for_batch = 8;
+
+}  // namespace
 
 int Window::lock(int rank, Mode mode, int assertions) {
   Lock held = service_.lock();
@@ -38,12 +44,75 @@ int Window::lock_all(int assertions) {
   if (is_passive() || targets_) return MPI_ERR_RMA_SYNC;
   fenced_ = false;
   Verdict verdict = (assertions & MPI_MODE_NOCHECK) != 0 ? Verdict::granted : Verdict::busy;
+  const bool is_large = roster_.size() - std::ssize(neighbours_.all()) >= fewest_for_batch;
+  if (verdict == Verdict::busy && is_large && first_loss_.empty())
+    verdict = try_to_join_batch(held);
   std::optional<int> busy;
   for (std::uint16_t attempt = 0; verdict == Verdict::busy; ++attempt) {
     verdict = try_to_lock_all(held, attempt, busy);
   }
   locks_all_ = verdict == Verdict::granted;
   return locks_all_ ? MPI_SUCCESS : outcome(error_of_loss);
+}
+
+Verdict Window::try_to_join_batch(Lock& held) {
+  seat_.emplace();
+  roster_.tell(LockBroker::rank, {.kind = Kind::join});
+  service_.await_program(
+      held, wire::WindowWait::lock, [] { return any_source; },
+      [&] { return seat_->verdict || !first_loss_.empty(); });
+  opal_atomic_mb();
+  const Verdict verdict = seat_->verdict.value_or(Verdict::failed);
+  if (verdict != Verdict::granted) give_seat_up();
+  return verdict;
+}
+
+/// The answer to a recall stays behind this member's records to that target. The broker's word
+/// doesn't, so it must wait until all of those have been carried out.
+int Window::leave_batch(Lock& held) {
+  service_.await(held, [&] { return !origin_.has_transfers(); });
+  opal_atomic_mb();
+  const BatchNumber batch = seat_->batch;
+  give_seat_up();
+  const int error = release_all(held);
+  if (error != error_of_loss)
+    roster_.tell(LockBroker::rank, {.kind = Kind::leave, .detail = batch});
+  service_.exchange().dispatch();
+  return first_loss_.empty() ? error : outcome(error_of_loss);
+}
+
+void Window::give_seat_up() {
+  for (const auto& [target, batch] : seat_->recalls)
+    roster_.tell(target, {.kind = Kind::recalled, .detail = batch});
+  seat_.reset();
+}
+
+/// A target that has lost a member has the callers ask for themselves, as that may be one of them.
+void Window::take_batch_record(const Record& record, Body body) {
+  const BatchNumber batch = record.detail;
+  if (record.kind == Kind::join) {
+    broker_.join(record.sender);
+  } else if (record.kind == Kind::share) {
+    const Verdict verdict = first_loss_.empty() ? target_.share(batch, body) : Verdict::busy;
+    roster_.tell(record.sender, {.kind = Kind::shared, .detail = static_cast<int>(verdict)});
+  } else if (record.kind == Kind::shared) {
+    broker_.take_verdict(static_cast<Verdict>(record.detail));
+  } else if (record.kind == Kind::admission && seat_) {
+    seat_->verdict = Verdict::granted;
+    seat_->batch = batch;
+  } else if (record.kind == Kind::rejection && seat_) {
+    seat_->verdict = static_cast<Verdict>(record.detail);
+    if (seat_->verdict == Verdict::failed) roster_.take_blame(body);
+  } else if (record.kind == Kind::leave) {
+    broker_.leave(batch);
+  } else if (record.kind == Kind::unshare) {
+    target_.unshare(batch);
+  } else if (record.kind == Kind::recall) {
+    seat_ ? void(seat_->recalls.emplace_back(record.sender, batch))
+          : void(roster_.tell(record.sender, {.kind = Kind::recalled, .detail = batch}));
+  } else if (record.kind == Kind::recalled) {
+    target_.take_recalled(record.sender, batch);
+  }
 }
 
 /// It gets all the locks or none. It begins with one that was `busy` last time, for which it can
@@ -73,7 +142,7 @@ Verdict Window::try_to_lock_all(Lock& held, std::uint16_t attempt, std::optional
 int Window::unlock_all() {
   Lock held = service_.lock();
   if (!std::exchange(locks_all_, false)) return MPI_ERR_RMA_SYNC;
-  return release_all(held);
+  return seat_ ? leave_batch(held) : release_all(held);
 }
 
 /// MPI_Win_lock_all doesn't wait here. Where the owner's queue can have only neighbours, the others

@@ -32,7 +32,23 @@ enum class Kind : std::uint8_t {
   breakdown,  ///< The sender's barriers fail past `detail`. `attempt` is 1 if that is for a
               ///< refusal. This and the next may have a `Blame` for their payload.
   departure,  ///< The sender no longer has the window, and has passed `detail` barriers.
+
+  // These are drawn in lock_batches.hpp. `detail` is the batch, once there is one.
+  join,
+  share,   ///< The payload is a `Cover`.
+  shared,  ///< `detail` is a `Verdict`.
+  admission,
+  rejection,  ///< `detail` is a `Verdict`, and the payload may be a `Blame`.
+  leave,
+  unshare,
+  recall,
+  recalled,
 };
+
+/// Nobody waits for such a record, so its receiver may have freed the window in good order.
+inline bool may_outlast_window(Kind kind) {
+  return kind == Kind::departure || kind == Kind::nudge || kind >= Kind::leave;
+}
 
 /// What an access does to the target's bytes, after it has fetched them.
 enum class Effect : std::uint8_t {
@@ -49,7 +65,9 @@ enum class Reading : std::uint8_t { other, exposed_get, exposed_atomic };
 struct Record {
   Kind kind = Kind::access;
   Effect effect = Effect::none;  ///< In an answer, that of an access which has failed.
-  bool fetches = false;  ///< At the end of an access epoch, whether any of its accesses did.
+  /// At the end of an access epoch, whether any of its accesses did. In an answer, whether its
+  /// sender was waiting in MPI.
+  bool fetches = false;
   bool answered = false;
   std::int32_t detail = 0;
   std::uint32_t piece_count = 0;

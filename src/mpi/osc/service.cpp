@@ -95,6 +95,7 @@ void Service::serve() {
       continue;
     }
     Lock held = lock();
+    exchange_.is_attended().store(false, std::memory_order_relaxed);
     const bool worked = advance();
     const Timeout patience = postponed_.empty() ? longest_wait : shortest_nap;
     // Nothing tells of room in a ring.
@@ -116,6 +117,7 @@ bool Service::progress() {
   if (has_one_core_) called_.store(true, std::memory_order_relaxed);
   Lock held = lock();
   const bool worked = advance();
+  exchange_.is_attended().store(false, std::memory_order_relaxed);
   if (!unnamed_losses_.empty()) name_losses();
   const WindowRequests finished = std::exchange(finished_, {});
   held.unlock();
@@ -139,7 +141,7 @@ bool Service::is_busy() {
 
 /// What this rank has begun to send may be what the others wait for.
 void Service::wait(Timeout timeout) {
-  called_.store(true, std::memory_order_relaxed);
+  note_wait();
   if (is_busy()) return;
   Lock held = lock();
   if (advance() || !finished_.empty()) return;
@@ -265,7 +267,7 @@ Body Service::carry_out(Peer from, Body parcel, bool may_wait) {
     if (const auto found = windows_.find(record.window); found != windows_.end()) {
       found->second->take(from, record, body);
       if (found->second->target().has_waiters()) contended_.insert(record.window);
-    } else if (record.kind != Kind::departure && record.kind != Kind::nudge) {
+    } else if (!may_outlast_window(record.kind)) {
       append(exchange_, from, {.kind = Kind::departure, .window = record.senders_window});
     }
   }

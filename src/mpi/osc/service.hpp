@@ -11,6 +11,7 @@
 
 #include "base/byte_queue.hpp"
 #include "base/quiet_thread.hpp"
+#include "base/time.hpp"
 #include "mpi/osc/beacon.hpp"
 #include "mpi/osc/exchange.hpp"
 #include "mpi/osc/record.hpp"
@@ -52,16 +53,21 @@ class Service final : public pml::Companion, private Exchange::Listener {
 
   /// Lets go of the lock while it waits.
   void await(Lock& held, const auto& done) {
-    for (Timeout turn = first_turn; !done(); turn = std::min(2 * turn, longest_turn))
+    await(held, done, [] {});
+  }
+  void await(Lock& held, const auto& done, const auto& before_step) {
+    for (Timeout turn = first_turn; !done(); turn = std::min(2 * turn, longest_turn)) {
+      if (is_busy() && spin(done)) break;
+      before_step();
       step(held, turn);
+    }
     exchange_.dispatch();
   }
   /// As `await`, but it keeps its core, and gives up after as long as a neighbour may take that has
   /// a core and is in MPI.
   bool poll(Lock& held, const auto& done) {
-    for (const auto end = Clock::now() + longest_poll; !done(); step(held)) {
+    for (const auto end = Clock::now() + longest_poll; !spin(done); step(held)) {
       if (Clock::now() >= end) return false;
-      called_.store(true, std::memory_order_relaxed);
     }
     return true;
   }
@@ -71,11 +77,9 @@ class Service final : public pml::Companion, private Exchange::Listener {
     Request shown;
     std::optional<Peer> named;
     unsigned turns = 0;
-    await(held, [&] {
-      if (done()) return true;
+    await(held, done, [&] {
       if (++turns % turns_between_showings == 0 && named != awaited())
         shown = exchange_.show(wait, named.emplace(awaited()));
-      return false;
     });
   }
   /// Makes progress with all of MPI once, after it has waited for at most that long for work.
@@ -103,11 +107,27 @@ class Service final : public pml::Companion, private Exchange::Listener {
   static constexpr Timeout first_turn = std::chrono::microseconds(100);
   static constexpr Timeout longest_turn = std::chrono::milliseconds(1);
   static constexpr unsigned turns_between_showings = 128;
+  static constexpr int spins_between_steps = 32;
 
   Service(Exchange exchange, Lookout* lookout) : exchange_(std::move(exchange)), lookout_(lookout) {
     if (beacon_) exchange_.use_inbox(beacon_->inbox());
   }
 
+  /// A step takes several times as long as a neighbour's answer, so this comes between two.
+  bool spin(const auto& done) {
+    note_wait();
+    for (int turn = 0; turn < spins_between_steps; ++turn) {
+      exchange_.dispatch();
+      if (done()) return true;
+      if (!exchange_.take_ring_parcels(*this)) spin_pause();
+    }
+    return done();
+  }
+
+  void note_wait() {
+    called_.store(true, std::memory_order_relaxed);
+    exchange_.is_attended().store(true, std::memory_order_relaxed);
+  }
   static bool has_one_core();
   void serve();
   bool advance();

@@ -140,6 +140,7 @@ char* Target::answer(int origin, std::size_t length) {
   const auto untold = untold_misses_.extract(origin);
   return roster_.tell(origin, {.kind = Kind::answer,
                                .effect = untold ? untold.mapped() : Effect::none,
+                               .fetches = roster_.exchange().is_attended(),
                                .detail = untold ? MPI_ERR_RMA_RANGE : MPI_SUCCESS,
                                .payload_length = static_cast<std::uint32_t>(length)});
 }
@@ -160,6 +161,26 @@ void Target::unlock(int origin) {
   decide_on_waiters();
 }
 
+/// The neighbours' claims are barred before they are looked at.
+Verdict Target::share(BatchNumber batch, Body cover) {
+  if (lock_.use() == Use::exclusive) return Verdict::busy;
+  shares_.add(batch, cover);
+  decide_on_waiters();
+  if (use_by_neighbours() != Use::exclusive) return Verdict::granted;
+  unshare(batch);
+  return Verdict::busy;
+}
+
+void Target::unshare(BatchNumber batch) {
+  shares_.remove(batch);
+  decide_on_waiters();
+}
+
+void Target::take_recalled(int member, BatchNumber batch) {
+  shares_.take_recalled(member, batch);
+  decide_on_waiters();
+}
+
 /// A spoiled lock is barred before the claim that has kept the neighbours out is cleared.
 void Target::lose(int origin) {
   const Neighbours& neighbours = roster_.neighbours();
@@ -167,6 +188,7 @@ void Target::lose(int origin) {
   if (const Neighbour* lost = neighbours.find(origin))
     near.emplace(neighbours.own()->header, lost->place);
   lock_.lose(origin, near ? near->use() : Use::none);
+  shares_.lose(origin);
   decide_on_waiters();
   if (near) near->clear();
 }
@@ -182,9 +204,13 @@ Use Target::use_by_neighbours() const {
 }
 
 void Target::decide_on_waiters() {
-  if (const Neighbour* own = roster_.neighbours().own()) NearLock::bar(own->header, lock_.use());
+  if (const Neighbour* own = roster_.neighbours().own())
+    NearLock::bar(own->header, std::max(lock_.use(), shares_.use()));
   if (!has_waiters()) return;
-  for (const auto [origin, verdict] : lock_.decide(Clock::now(), use_by_neighbours())) {
+  const auto now = Clock::now();
+  if (now - lock_.start_of_longest_wait() >= BatchShares::patience) shares_.recall();
+  const Use outside = std::max(use_by_neighbours(), shares_.use());
+  for (const auto [origin, verdict] : lock_.decide(now, outside)) {
     roster_.tell(origin, {.kind = Kind::verdict, .detail = static_cast<std::int32_t>(verdict)});
   }
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "mpi/osc/lock_batches.hpp"
 #include "mpi/osc/roster.hpp"
 #include "mpi/osc/update.hpp"
 #include "mpi/osc/window_lock.hpp"
@@ -22,6 +23,10 @@ class Target {
   void access(const Record& record, Body body, const char* copy);
   void lock(int origin, Mode mode, int attempt);
   void unlock(int origin);
+  /// Lets a batch share the lock, unless somebody has it or wants it exclusively.
+  Verdict share(BatchNumber batch, Body cover);
+  void unshare(BatchNumber batch);
+  void take_recalled(int member, BatchNumber batch);
   /// Returns the room for the payload.
   char* answer(int origin, std::size_t length = 0);
   void refuse(int origin, int error);
@@ -44,6 +49,7 @@ class Target {
   std::multimap<std::uintptr_t, std::uintptr_t> attached_;  ///< From starts to ends.
   std::map<int, Effect> untold_misses_;  ///< The accesses outside the window, by origin.
   WindowLock lock_;
+  BatchShares shares_{roster_};
 };
 
 }  // namespace orrery::mpi::osc

@@ -177,6 +177,7 @@ void Window::take(Peer from, const Record& record, Body body) {
       neighbours_.shut_out(sender);
       do_without(sender, "it has given the window up");
       return barrier_.take_end(record.detail);
+    default: return take_batch_record(record, body);
   }
 }
 
@@ -213,6 +214,7 @@ void Window::do_without(int rank, const char* reason) {
   origin_.lose(rank);
   target_.lose(rank);
   latecomers_.lose(rank);
+  broker_.resign();
 }
 
 int Window::outcome(int error) {

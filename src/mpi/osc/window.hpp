@@ -82,10 +82,17 @@ class Window {
     std::optional<Mode> claim;  ///< If it is a `NearLock`.
   };
 
+  /// This member's place in a batch, from its `join` until its accesses have all been issued.
+  struct Seat {
+    std::optional<Verdict> verdict;
+    BatchNumber batch = 0;
+    std::vector<std::pair<int, BatchNumber>> recalls;  ///< With their senders.
+  };
+
   [[nodiscard]] bool is_checked() const;
   /// That of a fence doesn't count.
   [[nodiscard]] bool has_epoch_with(int rank) const;
-  [[nodiscard]] bool is_passive() const { return locks_all_ || !locks_.empty(); }
+  [[nodiscard]] bool is_passive() const { return locks_all_ || seat_ || !locks_.empty(); }
   /// Whether it is a neighbour, and neither has lost the other.
   [[nodiscard]] bool is_within_reach(int rank) const {
     const Neighbour* owner = neighbours_.find(rank);
@@ -120,6 +127,10 @@ class Window {
   /// Returns whether it has taken the lock without a record.
   bool try_to_claim(Lock& held, int rank, Mode mode);
   void ask_for_lock(int rank, Mode mode, std::uint16_t attempt = 0);
+  Verdict try_to_join_batch(Lock& held);
+  int leave_batch(Lock& held);
+  void give_seat_up();
+  void take_batch_record(const Record& record, Body body);
   Verdict try_to_lock_all(Lock& held, std::uint16_t attempt, std::optional<int>& busy);
   /// If the caller `needs_all` members, the loss of any fails this.
   Verdict await_verdict(Lock& held, int rank, bool needs_all);
@@ -135,6 +146,7 @@ class Window {
   Origin origin_;
   Target target_;
   Barrier barrier_;
+  LockBroker broker_{roster_};
 
   bool fenced_ = false;
   bool is_finishing_ = false;
@@ -146,6 +158,7 @@ class Window {
   std::multimap<int, int> completes_;        ///< Likewise, with the errors of their stores.
   std::map<int, HeldLock> locks_;            ///< Also those that are being waited for.
   bool locks_all_ = false;
+  std::optional<Seat> seat_;
 
   /// It is set once the epoch of MPI_Win_post can no longer succeed.
   std::optional<std::chrono::steady_clock::time_point> exposure_ends_at_;

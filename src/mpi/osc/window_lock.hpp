@@ -50,6 +50,8 @@ class WindowLock {
   void lose(int rank, Use outside = Use::none);
 
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
+  /// Needs a waiter.
+  [[nodiscard]] Instant start_of_longest_wait() const { return waiters_.front().since; }
   /// Of holders and waiters together. It is exclusive for good once the lock is spoiled.
   [[nodiscard]] Use use() const;
   /// Ends the requests that can be ended now, while others hold the lock from `outside`.

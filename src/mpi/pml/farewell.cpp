@@ -100,7 +100,8 @@ void forget_failed_communicators() {
 bool bid_farewell() {
   has_met = true;
   const bool told = Messenger::instance->has_told_of_loss();
-  const bool has_untold_loss = !meet_and_deliver() && !told && !window_has_told_of_loss;
+  have_all_finalized = meet_and_deliver();
+  const bool has_untold_loss = !have_all_finalized && !told && !window_has_told_of_loss;
   idle_while([] { return Messenger::instance->wind_down(); });
   forget_failed_communicators();
   return !has_untold_loss;

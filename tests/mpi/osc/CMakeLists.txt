@@ -9,6 +9,7 @@ function(window_program name source)
   add_dependencies(mpi_test ${name})
 endfunction()
 
+window_program(window_batches window_batches.cpp)
 window_program(window_corners window_corners.cpp)
 window_program(window_joins window_corners.cpp)
 window_program(window_neighbours window_neighbours.cpp)

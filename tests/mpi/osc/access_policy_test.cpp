@@ -8,12 +8,13 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Makes so many gets from a target that answers records after `delay`, and counts the records.
-int count_records(AccessPolicy& policy, int gets, std::chrono::nanoseconds delay) {
+int count_records(AccessPolicy& policy, int gets, std::chrono::nanoseconds delay,
+ bool is_waiting = false) {
   int records = 0;
   for (; gets > 0; --gets) {
     if (policy.take_transfer()) continue;
     policy.note_record({});
-    policy.note_answer(AccessPolicy::Instant(delay));
+    policy.note_answer(AccessPolicy::Instant(delay), is_waiting);
     ++records;
   }
   return records;
@@ -23,6 +24,11 @@ TEST(WindowAccessPolicy, KeepsToRecordsDespiteOneLateAnswer) {
   AccessPolicy policy;
   EXPECT_EQ(count_records(policy, 1, 1ms), 1);
   EXPECT_EQ(count_records(policy, 100, 5us), 100);
+}
+
+TEST(WindowAccessPolicy, KeepsToRecordsOnASlowLinkToATargetThatWaits) {
+  AccessPolicy policy;
+  EXPECT_EQ(count_records(policy, 100, 1ms, true), 100);
 }
 
 TEST(WindowAccessPolicy, ReadsFromATargetThatComputesUntilThatWaitsAgain) {

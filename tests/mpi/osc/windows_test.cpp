@@ -55,6 +55,22 @@ TEST_P(MpiWindows, LocksExcludeAndNeverDeadlock) {
   expect_done("--machines 2 --ranks-per-machine 4", 8, {WINDOW_CORNERS, "audits", "overtaking"});
 }
 
+TEST_P(MpiWindows, NorDoTheyInBatches) {
+  expect_done("--machines 3 --ranks-per-machine 4", 12, {WINDOW_CORNERS, "audits", "leftovers"});
+}
+
+TEST_P(MpiWindows, ABatchHoldsItsLocksAsLongAsItsLiveMembersDo) {
+  for (const Words& fault : {Words{"stop", "0"}, Words{"kill", "0"}, Words{"kill", "11"}}) {
+    Command job(run("--machines 3 --ranks-per-machine 4 --on-failure continue",
+                    {WINDOW_BATCHES, fault[0], fault[1]}),
+                {{"ORRERY_ALLOW_STOPPED", "on"}});
+    job.await("(done)", fault[0] == "stop" ? 12 : 11);
+    EXPECT_THAT(job.output(), Not(HasSubstr("wrong")));
+    ::kill(job.process(), SIGTERM);
+    job.wait();
+  }
+}
+
 TEST_P(MpiWindows, CornersFollowTheStandard) {
   expect_done("--machines 2 --ranks-per-machine 3", 6,
               {WINDOW_CORNERS, "no_calls", "pairs", "signs", "shared", "mistakes", "leftovers"});
