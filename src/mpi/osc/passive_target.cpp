@@ -56,7 +56,7 @@ int Window::lock_all(int assertions) {
 }
 
 Verdict Window::try_to_join_batch(Lock& held) {
-  seat_.emplace();
+  seat_ = Seat{};
   roster_.tell(LockBroker::rank, {.kind = Kind::join});
   service_.await_program(
       held, wire::WindowWait::lock, [] { return any_source; },
@@ -106,13 +106,14 @@ void Window::take_batch_record(const Record& record, Body body) {
   } else if (record.kind == Kind::leave) {
     broker_.leave(batch);
   } else if (record.kind == Kind::unshare) {
-    target_.unshare(batch);
+    target_.shares().remove(batch);
   } else if (record.kind == Kind::recall) {
     seat_ ? void(seat_->recalls.emplace_back(record.sender, batch))
           : void(roster_.tell(record.sender, {.kind = Kind::recalled, .detail = batch}));
   } else if (record.kind == Kind::recalled) {
-    target_.take_recalled(record.sender, batch);
+    target_.shares().take_recalled(record.sender, batch);
   }
+  target_.decide_on_waiters();
 }
 
 /// It gets all the locks or none. It begins with one that was `busy` last time, for which it can

@@ -167,18 +167,8 @@ Verdict Target::share(BatchNumber batch, Body cover) {
   shares_.add(batch, cover);
   decide_on_waiters();
   if (use_by_neighbours() != Use::exclusive) return Verdict::granted;
-  unshare(batch);
-  return Verdict::busy;
-}
-
-void Target::unshare(BatchNumber batch) {
   shares_.remove(batch);
-  decide_on_waiters();
-}
-
-void Target::take_recalled(int member, BatchNumber batch) {
-  shares_.take_recalled(member, batch);
-  decide_on_waiters();
+  return Verdict::busy;
 }
 
 /// A spoiled lock is barred before the claim that has kept the neighbours out is cleared.

@@ -25,8 +25,8 @@ class Target {
   void unlock(int origin);
   /// Lets a batch share the lock, unless somebody has it or wants it exclusively.
   Verdict share(BatchNumber batch, Body cover);
-  void unshare(BatchNumber batch);
-  void take_recalled(int member, BatchNumber batch);
+  /// `decide_on_waiters` must follow a change.
+  BatchShares& shares() { return shares_; }
   /// Returns the room for the payload.
   char* answer(int origin, std::size_t length = 0);
   void refuse(int origin, int error);
