@@ -53,5 +53,25 @@ They are from before the limit of 256 KB came back, and before a burst was given
 ## What stands in the way
 
 - **`MPI_Win_flush_local`** takes 2.3 to 3.3 times Open MPI's time for 8 B. [The manual](../docs/mpi.md#windows) promises that it waits for the target, so it costs a round trip. Putting that wait off until the rank's next message would keep the promise for all that MPI can see, but not for a program that signals through a file or shared memory.
-- **`MPI_Win_lock_all` between machines** takes 4 to 6 times, and its messages grow with the square of the job. It promises to hold every lock when it returns, where Open MPI asks only at the first access. A lock that stays with its last holder would spare the messages, but an exclusive request would then wait for ranks that have nothing to do with it. One message for each machine was not built.
+- **`MPI_Win_lock_all` between machines** took 4 to 6 times, and its messages grew with the square of the job. It promises to hold every lock when it returns, where Open MPI asks only at the first access. A lock that stays with its last holder would spare the messages, but an exclusive request would then wait for ranks that have nothing to do with it. It is now [taken in batches](lock-all-in-batches.md).
 - **Long or many accesses to a created window, and gets with a request between machines,** are the agent's transfers, at 2 to 10 times, and once 29.
+
+## A second look
+
+These are us on four cores of a busy host, as medians of five or seven alternating runs. Each change was timed by itself.
+
+| Change | Case | Before | After | Open MPI |
+|---|---|---|---|---|
+| A wait looks at the rings 16 times between two steps of all MPI. 64 times were no better, and 32 were kept. | A put and a flush of 8 B, created, 1x4 | 7.8 | 4.1 | 2.5 |
+| | A put and a fence | 10 | 4.3 | 3.3 |
+| | All ranks contend for one lock, allocated | 7.7 | 5.1 | 2.4 |
+| Records up to 512 KB, and for bursts between machines too | A put of 270 KB, 2x2 | 545 | 260 | 175 |
+| | A lock, a put of 48 KB and an unlock | 199 | 96 | 86 |
+| | Each of 64 gets of 39 KB | 108 | 68 | 27 |
+| Records of any length: not kept | A get of 5.8 MB | 6,300 | 9,700 | 3,700 |
+
+A slow link or a busy host made every answer late, and the pair then stayed with transfers, at 200 to 300 us for 8 B to 45 KB. An answer now says whether its target was waiting, and then never counts as late.
+That cliff didn't show in the runs that compared the two, so its gain is argued.
+
+`MPI_Win_flush_local` stays a full flush, and the root of a short `MPI_Ibcast` still waits for arrival. Each is a promise of the manual: without the second, two members that both take themselves for the root could all succeed.
+An access of 8 B to an allocated window takes 0.1 us against 0.03, a third of it in the mutex that it shares with the windows' thread.
