@@ -39,8 +39,8 @@ char* Origin::issue(int target, Record record, Expectation expectation) {
   return roster_.tell(target, record);
 }
 
-/// A short access stays behind the records before it. A program that asks for a request means to compute meanwhile, and so probably
-/// does its target.
+/// A short access stays behind the records before it. A program that asks for a request means to
+/// compute meanwhile, and so probably does its target.
 bool Origin::prefers_records(Ledger& ledger, const PlainAccess& access) const {
   const std::size_t length = access.bytes.size();
   if (length < short_access && (!access.reads || ledger.has_records())) return true;

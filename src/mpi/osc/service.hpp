@@ -52,7 +52,8 @@ class Service final : public pml::Companion, private Exchange::Listener {
   // The rest need the lock.
 
   /// Lets go of the lock while it waits.
-  void await(Lock& held, const auto& done, absl::FunctionRef<void()> before_step = [] {}) {
+  void await(
+      Lock& held, const auto& done, absl::FunctionRef<void()> before_step = [] {}) {
     for (Timeout turn = first_turn; !done(); turn = std::min(2 * turn, longest_turn)) {
       if (is_busy() && spin(done)) break;
       before_step();

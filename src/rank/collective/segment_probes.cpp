@@ -32,7 +32,8 @@ std::optional<collective::Failure> SegmentProbes::look(const collective::Segment
     }
     if (probe->cause != Cause::none && is_missed)
       return {{{probe->cause, member.rank, 0, immediate, probe->detail}}};
-    if (probe->cause == Cause::none && !has_entered && !member.has_withdrawn() && !segment.has_news()) {
+    if (probe->cause == Cause::none && !has_entered && !member.has_withdrawn() &&
+        !segment.has_news()) {
       return {{{.cause = Cause::bad_argument,
                 .peer = member.rank,
                 .detail = collective::disagreement(messages.signature(), {immediate})}}};

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 /// Makes so many gets from a target that answers records after `delay`, and counts the records.
 int count_records(AccessPolicy& policy, int gets, std::chrono::nanoseconds delay,
- bool is_waiting = false) {
+                  bool is_waiting = false) {
   int records = 0;
   for (; gets > 0; --gets) {
     if (policy.take_transfer()) continue;
