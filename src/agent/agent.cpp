@@ -32,6 +32,12 @@ constexpr std::size_t piece_bytes = 128 * kibibyte;
 constexpr std::size_t piece_bytes_beside_reads = 24 * kibibyte;
 /// An agent that nobody owns stops waiting for its ranks after this.
 constexpr TimeLimit attach_patience = at_least(120s);
+const std::size_t X_CORES = knob("X_CORES", 9);
+const int X_WORKERS = knob("X_WORKERS", 2);
+const int X_MODE = knob("X_MODE", 1);
+const int X_FOLLOW = knob("X_FOLLOW", 1);
+const int X_SPIN = knob("X_SPIN", 0);
+const int X_READS = knob("X_READS", 1);
 
 }  // namespace
 
@@ -58,8 +64,8 @@ Agent::Agent(Inheritance inheritance)
                       placement_.stand_by();
                     },
                 .control = [this] { control(); }}),
-      polling_threads_(cores_, lenders_, threads_.lock(), poller_, bulk_lanes_.workers(),
-                       {.has_results = [this] { return bulk_lanes_.board().has_events(); },
+      polling_threads_(cores_, lenders_, threads_.lock(), poller_, bulk_lanes_.workers(), offloads_,
+                       {.has_results = [this] { return bulk_lanes_.board().has_events() || offloads_.has_ended(); },
                         .round = std::bind_front(&Agent::run_on_lent_core, this),
                         .ring =
                             [this] {
@@ -113,6 +119,7 @@ bool Agent::run_on_own_core() {
     const auto events = poll_sockets();
     worked |= handle(events);
     if (!events.empty() && !answer()) return false;
+    if (!tend_offloads()) return false;
     if (!worked) {
       if (!idle()) return false;
       continue;
@@ -130,6 +137,7 @@ bool Agent::take_local_work() {
   operations_ += sessions_.take_operation_count();
   bool found = commands > 0;
   found |= threads_.run_late_sequels();
+  found |= offloads_.finish();
   if (network_.take_results()) {
     cores_.set_waiting(sessions_.waiting_cores());
     found = true;
@@ -174,6 +182,7 @@ bool Agent::run_among_ranks() {
     resume_reading();
     handle(ready_);
     threads_.run_late_sequels();
+    offloads_.finish();
     network_.take_results();
     // The reports go out first, and the commands are looked at again last. A rank that posts a read
     // as soon as the last has completed then often catches this round, and saves a whole period.
@@ -187,12 +196,13 @@ bool Agent::run_among_ranks() {
     }
     const bool work_is_left = end_round(commands);
     if (has_stalled_lanes() && !copy_a_piece()) return false;
+    if (!tend_offloads()) return false;
     if (operations_ > 0) polling_threads_.note_traffic(Clock::now());
     if (!over_ && polling_threads_.want_lock(Clock::now())) {
       threads_.lock().put_down(PollingThreads::patience);
       return false;
     }
-    placement_.review(Clock::now());
+    placement_.review(Clock::now(), X_MODE && offloads_.are_wanted);
     bool goes_on = over_ || work_is_left;
     if (!goes_on && !await_batch(round_start, goes_on)) return false;
     if (goes_on) {
@@ -224,14 +234,16 @@ std::optional<PollingThreads::RoundEnd> Agent::run_on_lent_core(std::span<const 
   flush((is_last || !worked) && engine_.owes_awaited_acknowledgement());
   if (network_.take_news_of_slices()) dispatch_lanes();
   if (!is_last && has_stalled_lanes() && !copy_a_piece()) return std::nullopt;
+  if (!tend_offloads()) return std::nullopt;
 
   const bool work_is_left = !network_.prepare_to_sleep() || engine_.has_more_to_flush() ||
-                            has_copies() || has_stalled_lanes();
+                            has_copies() || has_stalled_lanes() || offloads_.has_waiting();
   const bool owes = engine_.owes_awaited_acknowledgement();
   const Duration pause = owes ? reply_time : idle_flush_interval;
   return PollingThreads::RoundEnd{.next_due = work_is_left ? now_ : Clock::now() + pause,
                                   .had_operations = std::exchange(operations_, 0) > 0,
-                                  .is_unfinished = work_is_left || owes};
+                                  .is_unfinished = work_is_left || owes,
+                                  .is_for_control_thread = X_MODE && worked && offloads_.are_wanted};
 }
 
 /// True if work is left for another round.
@@ -243,12 +255,14 @@ bool Agent::end_round(std::size_t commands) {
   // Commands that have only just come can wait for the next batch, but not those past a turn's end.
   const bool turn_was_cut = commands >= core::CommandBatch::most_pulls && sessions_.has_commands();
   return network_.take_news_of_full_read() || network_.streams().unread_streams() > 0 ||
-         turn_was_cut || engine_.has_more_to_flush() || has_copies() || has_stalled_lanes();
+         turn_was_cut || engine_.has_more_to_flush() || has_copies() || has_stalled_lanes() ||
+         offloads_.has_waiting() || offloads_.has_ended() || (X_SPIN && offloads_.has_unfinished());
 }
 
 /// Makes the calls on the ranks' memory that the round's input has led to, for about a millisecond
 /// at most. It comes before the round's flush, so that the answers leave with that.
 bool Agent::make_copies() {
+  review_load();
   while (sessions_.has_newcomers() && threads_.may_call()) {
     const auto newcomer = sessions_.take_newcomer();
     const auto admit = [this, newcomer] {
@@ -261,8 +275,11 @@ bool Agent::make_copies() {
   for (engine_.work(); engine_.has_copies(); engine_.work()) {
     while (engine_.has_copies()) {
       if (!threads_.may_call() || !limit.admits_long_item()) return true;
-      if (!make_batch(*engine_.begin_copies())) return false;
+      const std::size_t most =
+          offloads_.are_wanted ? core::CopyBatch::largest_size : core::CopyBatch::usual_size;
+      if (!make_batch(*engine_.begin_copies(most))) return false;
     }
+    hand_out_offloads();
   }
   return true;
 }
@@ -271,16 +288,55 @@ bool Agent::make_copies() {
 bool Agent::make_batch(core::CopyBatch& batch) {
   Session& session = sessions_[batch.session];
   operations_ += batch.copies.size();
-  const Instant start = Clock::now();
-  const auto copy = [&] {
-    executor_.execute(batch.copies, session.memory);
-    session.last_batch_was_slow = Clock::now() - start > ControlThreads::patience;
-  };
+  saturation_.count(batch.copies.size());
   const auto report = [this, &batch] {
     advance_clock();
     engine_.copied(batch);
   };
-  return threads_.call(copy, report, session.last_batch_was_slow);
+  if (X_READS && offloads_.are_wanted && batch.is_of_remote_reads && !session.last_batch_was_slow) {
+    offloads_.stage({[this, &batch, &session] { copy(batch, session); }, report});
+    return true;
+  }
+  return threads_.call([&] { copy(batch, session); }, report, session.last_batch_was_slow);
+}
+
+/// It needs no lock. After a slow page the rest of a long batch is put off, so that the engine can
+/// still cancel those reads, or let others pass them.
+void Agent::copy(core::CopyBatch& batch, Session& session) {
+  std::span rest{batch.copies};
+  do {
+    const Instant start = Clock::now();
+    const std::size_t count = std::min(rest.size(), core::CopyBatch::usual_size);
+    executor_.execute(rest.first(count), session.memory);
+    rest = rest.subspan(count);
+    session.last_batch_was_slow = Clock::now() - start > ControlThreads::patience;
+  } while (!rest.empty() && !session.last_batch_was_slow);
+  for (core::Copy& copy : rest) copy.outcome = core::Copy::Outcome::busy;
+}
+
+void Agent::review_load() {
+  const bool is_forced = settings_.offload == Offloading::always;
+  if (!is_forced && (cores_.size() < X_CORES || settings_.offload == Offloading::off)) return;
+  offloads_.are_wanted = is_forced || saturation_.review(now_);
+  polling_threads_.set_saturated(offloads_.are_wanted);
+  if (!offloads_.are_wanted) return;
+  if (X_FOLLOW) polling_threads_.note_busy_lanes(now_);
+  if (X_MODE) polling_threads_.reserve_engine(now_);
+}
+
+/// For the end of each round.
+bool Agent::tend_offloads() {
+  hand_out_offloads();
+  if (!offloads_.has_overdue() || !threads_.may_call()) return true;
+  return threads_.call([this] { offloads_.run_one(); }, [] {});
+}
+
+/// Lent cores look for them by themselves.
+void Agent::hand_out_offloads() {
+  if (!offloads_.has_unfinished()) return;
+  offloads_.publish();
+  if (!polling_threads_.has_followers() && offloads_.needs_worker(X_WORKERS))
+    bulk_lanes_.workers().call(net::Offloads::lane);
 }
 
 /// Each link of a chain of reads may wait behind this at both ends.
@@ -306,6 +362,7 @@ void Agent::flush(bool bare_acknowledgements) {
   if (!engine_.owes_acknowledgements()) acknowledged_at_ = now_;
   bare_acknowledgements |= now_ - acknowledged_at_ >= acknowledgement_interval;
   engine_.flush(bare_acknowledgements);
+  hand_out_offloads();
   sessions_.flush(now_);
   if (network_.take_news_of_busy_lanes()) polling_threads_.note_busy_lanes(now_);
   if (bare_acknowledgements || !engine_.owes_acknowledgements()) acknowledged_at_ = now_;
@@ -320,6 +377,7 @@ void Agent::dispatch_lanes() {
 bool Agent::sleep() {
   bulk_lanes_.board().control_asleep = true;
   const bool may_sleep = !engine_.has_more_to_flush() && !has_copies() &&
+                         !offloads_.has_waiting() && !offloads_.has_ended() &&
                          sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
   Instant until = sessions_.next_visit(now_, engine_.next_flush() + suspended_);
   if (bulk_lanes_.workers().are_at_work() || bulk_lanes_.watch().has_turns())

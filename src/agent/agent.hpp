@@ -14,6 +14,7 @@
 #include "agent/network_driver.hpp"
 #include "agent/owner.hpp"
 #include "agent/polling_threads.hpp"
+#include "agent/saturation.hpp"
 #include "agent/sessions.hpp"
 
 namespace orrery::agent {
@@ -51,7 +52,11 @@ class Agent final : core::Host {
   [[nodiscard]] bool rest(absl::FunctionRef<void()> wait);
   [[nodiscard]] bool make_copies();
   [[nodiscard]] bool make_batch(core::CopyBatch& batch);
+  void copy(core::CopyBatch& batch, Session& session);
   [[nodiscard]] bool copy_a_piece();
+  [[nodiscard]] bool tend_offloads();
+  void hand_out_offloads();
+  void review_load();
 
   std::optional<PollingThreads::RoundEnd> run_on_lent_core(std::span<const epoll_event> events,
                                                            bool is_last);
@@ -84,6 +89,7 @@ class Agent final : core::Host {
   void complete(core::SessionId session, const wire::CompletionReport& report,
                 ByteView payload) override {
     ++operations_;
+    saturation_.count(1);
     sessions_.reporter_of(session).complete(report, payload);
   }
   bool takes_payload(core::SessionId session) override {
@@ -98,6 +104,7 @@ class Agent final : core::Host {
   void notify(core::SessionId session, ByteView notice, ByteView payload, bool is_urgent) override {
     // A message counts for the post of its receive too.
     operations_ += 2;
+    saturation_.count(1);
     sessions_.reporter_of(session).notify(notice, payload, is_urgent);
   }
   const wire::MatcherStatus* status_of(core::SessionId session) override {
@@ -157,9 +164,10 @@ class Agent final : core::Host {
   Instruments instruments_{settings_, poller_, engine_};
   Lenders lenders_;
   Sessions sessions_;
-  net::BulkLanes bulk_lanes_;  ///< After the sessions, so that it stops before their memory goes.
-  NetworkDriver network_;
   CopyExecutor executor_;
+  net::BulkLanes bulk_lanes_;  ///< After the sessions, so that it stops before their memory goes.
+  net::Offloads& offloads_ = bulk_lanes_.offloads();
+  NetworkDriver network_;
   PaceMeter pace_meter_{sessions_, engine_};
 
   std::array<epoll_event, 64> events_{};
@@ -169,6 +177,7 @@ class Agent final : core::Host {
       plan_.cores == wire::CoreLayout::full ? os::make_doorbell() : Descriptor{};
   ControlPlacement placement_{cores_};
   Batching batching_{cores_.is_large_machine()};
+  Saturation saturation_;
   std::size_t operations_ = 0;  ///< Commands, completions and reads since the thread last slept.
   Instant worked_at_;
   Instant traffic_at_;

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "agent/saturation.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::agent {
@@ -15,6 +16,8 @@ constexpr Duration control_time_slice = 100us;
 constexpr Duration review_interval = 100us;
 /// A move takes tens of microseconds, so the thread works for this long between two.
 constexpr Duration shortest_stay = 200us;
+/// The queues of a saturated engine fill a cache, and a move makes it fetch them all again.
+const Duration saturated_stay = 1us * knob("X_ROTATE", 4000);
 /// A thread that has used this much CPU time within `busy_span` counts as busy for as long again.
 constexpr Duration busy_cpu_time = 4ms;
 constexpr Duration busy_span = 20ms;
@@ -41,7 +44,7 @@ void ControlPlacement::begin() {
   charged_cpu_ = cpu_at_arrival_ = cpu_at_span_start_ = thread_cpu_time();
 }
 
-void ControlPlacement::review(Instant now) {
+void ControlPlacement::review(Instant now, bool is_saturated) {
   if (cores_.layout() != wire::CoreLayout::full || now - reviewed_at_ < review_interval) return;
   reviewed_at_ = now;
   const ipc::Cores::Index here = here_;
@@ -52,12 +55,15 @@ void ControlPlacement::review(Instant now) {
     if (now - std::exchange(span_start_, now) <= busy_span)
       cores_.control_busy_until = now + busy_span;
   }
-  if (cpu - cpu_at_arrival_ < shortest_stay) return;
+  if (cpu - cpu_at_arrival_ < (is_saturated ? saturated_stay : shortest_stay)) return;
 
   // The thread leaves its cache behind, so it stays for longer than a copy worker would.
   ipc::Cores::Index cheapest = here;
-  ipc::Cores::Cost least = cores_.cost_of(here) - 2 * cores_.lead();
-  for (ipc::Cores::Index core = 0; core < cores_.size(); ++core) {
+  ipc::Cores::Cost least =
+      is_saturated ? ipc::Cores::unavailable : cores_.cost_of(here) - 2 * cores_.lead();
+  const ipc::Cores::Index first = is_saturated ? here + 1 : 0;
+  for (std::size_t offset = 0; offset < cores_.size(); ++offset) {
+    const ipc::Cores::Index core = (first + offset) % cores_.size();
     if (const ipc::Cores::Cost cost = cores_.cost_of(core);
         cost < least && !cores_.is_copying(core)) {
       least = cost;

@@ -18,7 +18,8 @@ class ControlPlacement {
   /// For a thread that has just taken control. Puts it on its first core.
   void begin();
   /// For the thread to call between its rounds. Charges its core, and may move it to a cheaper one.
-  void review(Instant now);
+  /// A saturated engine stays for longer, and leaves even a waiting rank's core in turn.
+  void review(Instant now, bool is_saturated = false);
 
  private:
   ipc::Cores& cores_;

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "agent/saturation.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::agent {
@@ -17,6 +18,8 @@ constexpr Duration passed_claim_time = 5us;
 /// A leader keeps its claim for this long after its loan, as its rank often only reads a report.
 /// Moving the engine to another core's cache would take longer.
 constexpr Duration time_to_return = 12us;
+/// A saturated engine's rounds are far shorter than this.
+constexpr Duration reserved_time = 4ms;
 /// Lanes count as busy for up to this long after the last slice.
 constexpr Duration busy_lanes_time = 1ms;
 /// A thread that has lost a race for the claim waits this long for the leader to leave.
@@ -36,17 +39,19 @@ constexpr Duration longest_backoff = 500ms;
 /// A yield puts a thread back by its time slice over its weight. This matches the usual slice of a
 /// rank, which has a third of the weight, so that one yield of either reaches the other.
 constexpr Duration time_slice = 9ms;
+const Duration X_STAY = 1us * knob("X_STAY", 0);
 
 }  // namespace
 
 PollingThreads::PollingThreads(ipc::Cores& cores, Lenders& lenders, EngineLock& lock,
-                               const os::Poller& poller, net::CopyWorkers& workers, Duties duties)
+                               const os::Poller& poller, net::CopyWorkers& workers, net::Offloads& offloads, Duties duties)
     : cores_(cores),
       lenders_(lenders),
       board_(lenders.board()),
       lock_(lock),
       poller_(poller),
       workers_(workers),
+      offloads_(offloads),
       duties_(std::move(duties)) {
   board_.rank_niceness = cores.rank_niceness();
   board_.claimant = no_core;
@@ -101,9 +106,16 @@ void PollingThreads::note_busy_lanes(Instant now) {
   board_.has_traffic.store(true, relaxed);
 }
 
+void PollingThreads::reserve_engine(Instant now) {
+  if (threads_.empty()) return;
+  if (board_.claimant.load(relaxed) != no_core) board_.claimant.store(no_core, relaxed);
+  if (board_.claim_ends_at.load(relaxed) < now + reserved_time / 2)
+    board_.claim_ends_at.store(now + reserved_time, relaxed);
+}
+
 bool PollingThreads::want_lock(Instant now) const {
   const unsigned core = board_.claimant.load(relaxed);
-  return now < board_.claim_ends_at.load(relaxed) &&
+  return core != no_core && now < board_.claim_ends_at.load(relaxed) &&
          board_.on(core).state.load(relaxed) == State::polling;
 }
 
@@ -224,7 +236,8 @@ bool PollingThreads::poll(Thread& self, const Loan& loan, Progress& progress, In
   progress.follows_until =
       std::max<Instant>(now + runner_up_time, board_.lanes_busy_until.load(relaxed));
   net::CopyWorkers::Substitute substitute(workers_, self.index);
-  while (loan.lasts(now) && board_.has_traffic.load(relaxed) && lenders_.is_current(self.lenders) &&
+  const Instant stays_until = now + X_STAY;
+  while ((loan.lasts(now) || (now < stays_until && has_claim(self) && is_saturated_.load(relaxed))) && board_.has_traffic.load(relaxed) && lenders_.is_current(self.lenders) &&
          !stopping_.load(relaxed)) {
     if (!substitute.is_present() && board_.has_busy_lanes(now)) substitute.arrive();
     Found found = Found::nothing;
@@ -233,6 +246,9 @@ bool PollingThreads::poll(Thread& self, const Loan& loan, Progress& progress, In
       found = look_for_work(self, progress, now);
     } else if (substitute.has_turn()) {
       take_turn(self, substitute);
+      progress.follows_until = board_.lanes_busy_until.load(relaxed);
+      found = Found::operations;
+    } else if (run_offload(self)) {
       progress.follows_until = board_.lanes_busy_until.load(relaxed);
       found = Found::operations;
     } else if (now < progress.follows_until) {
@@ -273,6 +289,14 @@ void PollingThreads::take_turn(Thread& self, net::CopyWorkers::Substitute& subst
   substitute.take_turn();
   start_watching(self);
   note_busy_lanes(Clock::now());
+}
+
+bool PollingThreads::run_offload(Thread& self) {
+  if (!offloads_.has_waiting()) return false;
+  stop_watching(self);
+  const bool has_worked = offloads_.run_one();
+  start_watching(self);
+  return has_worked;
 }
 
 void PollingThreads::start_watching(Thread& self) {
@@ -323,7 +347,7 @@ PollingThreads::Found PollingThreads::make_round(EngineLock::Mark mark,
     polled_in_vain_.store({}, relaxed);
     prolong_ringing(end->next_due);
   }
-  lock_.leave(patience);
+  end->is_for_control_thread ? lock_.put_down(0ns) : lock_.leave(patience);
   return end->had_operations ? Found::operations : Found::chores;
 }
 

@@ -18,6 +18,7 @@
 #include "agent/lenders.hpp"
 #include "ipc/cores.hpp"
 #include "net/bulk/copy_workers.hpp"
+#include "net/bulk/offloads.hpp"
 #include "os/poller.hpp"
 
 namespace orrery::agent {
@@ -33,6 +34,7 @@ class PollingThreads {
     Instant next_due;  ///< When another round is needed, though nothing comes.
     bool had_operations = false;
     bool is_unfinished = false;  ///< Something is left that must not wait for a timer.
+    bool is_for_control_thread = false;  ///< The engine has been reserved for one.
   };
   struct Duties {
     /// Whether there is work that neither a ring nor a descriptor shows. Called without the lock.
@@ -45,7 +47,7 @@ class PollingThreads {
   };
 
   PollingThreads(ipc::Cores& cores, Lenders& lenders, EngineLock& lock, const os::Poller& poller,
-                 net::CopyWorkers& workers, Duties duties);
+                 net::CopyWorkers& workers, net::Offloads& offloads, Duties duties);
   ~PollingThreads();
 
   /// Starts as many as the system allows. A core that has none is never lent.
@@ -55,6 +57,17 @@ class PollingThreads {
 
   /// Slices are moving, or soon will be. Any thread may say so.
   void note_busy_lanes(Instant now);
+
+  void set_saturated(bool is_saturated) {
+    if (is_saturated_.load(std::memory_order_relaxed) != is_saturated) is_saturated_ = is_saturated;
+  }
+  /// For a moment, the threads only follow, and leave the engine to a control thread.
+  void reserve_engine(Instant now);
+  /// Whether a thread looks for offloads, beside the one that runs the engine.
+  [[nodiscard]] bool has_followers() const {
+    const bool is_lent = next_due_.load(std::memory_order_relaxed) != with_control_thread;
+    return watchers_.load(std::memory_order_relaxed) > (is_lent ? 1 : 0);
+  }
 
   // For the control thread.
 
@@ -103,6 +116,7 @@ class PollingThreads {
   Found make_round(EngineLock::Mark mark, std::span<const epoll_event> events, bool is_last);
   void follow(net::CopyWorkers::Substitute& substitute, Progress& progress, Instant now) const;
   void take_turn(Thread& self, net::CopyWorkers::Substitute& substitute);
+  bool run_offload(Thread& self);
   void start_watching(Thread& self);
   void stop_watching(Thread& self);
   [[nodiscard]] bool has_claim(const Thread& self) const;
@@ -118,12 +132,14 @@ class PollingThreads {
   EngineLock& lock_;
   const os::Poller& poller_;
   net::CopyWorkers& workers_;
+  net::Offloads& offloads_;
   const Duties duties_;
   /// How many threads poll and are in no turn, so that they would soon make a round that is due.
   alignas(cache_line_bytes) std::atomic<int> watchers_ = 0;
   std::atomic<Instant> next_due_ = with_control_thread;
   std::atomic<Duration> polled_in_vain_{};
   alignas(cache_line_bytes) std::atomic<bool> stopping_ = false;
+  std::atomic<bool> is_saturated_ = false;
   std::deque<Thread> threads_;
 };
 

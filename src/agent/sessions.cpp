@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include "base/control_groups.hpp"
+#include "base/prefetch.hpp"
 #include "ipc/local_socket.hpp"
 
 namespace orrery::agent {
@@ -21,6 +22,8 @@ constexpr std::size_t own_files = 64;
 constexpr std::size_t further_endpoints = 2;
 /// What a rank and its share of the agent need, with room for the same.
 constexpr std::size_t threads_per_rank = 16;
+/// In bytes of the ring.
+constexpr std::size_t commands_looked_ahead = 384;
 /// The cores on which dormant ranks wait are known only so recently.
 constexpr Duration dormant_look_interval = 400us;
 
@@ -191,6 +194,11 @@ std::size_t Sessions::take_commands(Session& session) {
     const ByteView record = reader.read();
     if (record.empty() || !turn.admits(record)) break;
     session.commands = reader;
+    // The rank may still be writing the lines behind a lone command.
+    if (count > 0) {
+      prefetch_bytes({session.channel.commands.at(reader.position() + commands_looked_ahead),
+                      record.size()});
+    }
     ++count;
     if (!execute(*session.endpoint, record)) end(session);
   }

@@ -7,6 +7,13 @@
 
 namespace orrery {
 
+inline void prefetch_bytes(ByteView bytes) {
+  if (bytes.empty()) return;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += cache_line_bytes)
+    prefetch_line(&bytes[offset]);
+  prefetch_line(&bytes.back());
+}
+
 /// For a writer that appends `length` bytes at `place`: takes as many from a page further on, which
 /// may be past the end of its buffer.
 inline void prefetch_ahead_of_writer(const std::byte* place, std::size_t length) {

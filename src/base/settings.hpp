@@ -15,6 +15,8 @@
 
 namespace orrery {
 
+enum class Offloading : std::uint8_t { automatic, off, always };
+
 struct Settings {
   std::uint64_t unexpected_bytes = 8 * mebibyte;
   std::uint64_t envelope_limit = std::uint64_t{1} << 21;
@@ -31,6 +33,8 @@ struct Settings {
   bool couriers = true;
   bool direct_connections = true;
   bool give_way = true;
+  /// `always` is for tests, and only slows a light load. See journal/offloading-the-engine.md.
+  Offloading offload = Offloading::automatic;
   /// Leaves TCP to the site's congestion control. No gain was measured, though a lossy path may
   /// have one. It is off since BBR's timers cost the copy workers 97 ms a step instead of 40. Turn
   /// it on where the site demands its own, or to compare with programs that use it. See

@@ -1,5 +1,6 @@
 #include "core/copy_queue.hpp"
 
+#include "base/prefetch.hpp"
 #include "core/endpoint/endpoint.hpp"
 
 namespace orrery::core {
@@ -77,18 +78,20 @@ std::uint64_t CopyQueue::bytes_of_accesses(const Endpoint& endpoint, wire::PeerI
 
 /// An error or an event may have to wait for a batch, unless that has only remote reads. So those
 /// share a batch with each other alone, and any other batch is for one peer.
-CopyBatch* CopyQueue::begin_batch(Instant now) {
+CopyBatch* CopyQueue::begin_batch(Instant now, std::size_t most_remote_reads) {
   if (ready_.empty()) return nullptr;
   EndpointCopies& copies = *ready_.front();
   ready_.erase(ready_.begin());
   copies.is_listed_ = false;
   copies.began_at_ = now;
-  copies.batch_limit_ = std::min(copies.batch_limit_, most_copies_in_a_batch);
   copies.session = *copies.owner_->session;
   copies.copies.clear();
   std::uint64_t bytes = 0;
   const Entry& first = entries_[lines_[copies.turns_.front()].entries.front()];
-  if (first.is_remote_read()) {
+  copies.is_of_remote_reads = first.is_remote_read();
+  copies.batch_limit_ = std::min(
+      copies.batch_limit_, copies.is_of_remote_reads ? most_remote_reads : most_copies_in_a_batch);
+  if (copies.is_of_remote_reads) {
     while (!copies.turns_.empty() && take_turn(copies, bytes, true)) continue;
   } else {
     if (first.order.is_access) copies.writer_ = first.order.peer;
@@ -104,6 +107,11 @@ Endpoint& CopyQueue::end_batch(CopyBatch& batch, Instant now) {
   copies.writer_.reset();
   std::swap(ended_, copies.in_flight_);
   for (std::size_t place = 0; place < ended_.size(); ++place) {
+    // Another core may have made the copies.
+    if (place + 1 < ended_.size()) {
+      const ByteView next = batch.copies[place + 1].bytes;
+      prefetch_bytes(next.first(std::min(next.size(), longest_buffer_kept)));
+    }
     const CopyOrder& order = entries_[ended_[place]].order;
     order.client->copied(endpoint, order.token, batch.copies[place]);
     remove(ended_[place]);

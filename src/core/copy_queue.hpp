@@ -70,9 +70,7 @@ class EndpointCopies : CopyBatch {
 
 class CopyQueue {
  public:
-  /// A system call costs about as much as five small copies in it. No copy of a batch can be
-  /// cancelled or passed, so a longer one would gain little and risk more.
-  static constexpr std::size_t most_copies_in_a_batch = 16;
+  static constexpr std::size_t most_copies_in_a_batch = CopyBatch::usual_size;
   static constexpr std::uint64_t most_bytes_in_a_batch = 256 * kibibyte;
   /// A batch that takes this long has met a slow page. The next has one copy, and each quick one
   /// doubles that, so a stream of slow pages lets the other lines have a turn after each page.
@@ -101,7 +99,7 @@ class CopyQueue {
 
   [[nodiscard]] bool has_batch() const { return !ready_.empty(); }
   /// Null unless `has_batch`.
-  CopyBatch* begin_batch(Instant now);
+  CopyBatch* begin_batch(Instant now, std::size_t most_remote_reads = most_copies_in_a_batch);
   /// Tells the clients, and returns the batch's endpoint.
   Endpoint& end_batch(CopyBatch& batch, Instant now);
   /// For a client that is being told of this read: its buffer, to be given to `write` as it is.

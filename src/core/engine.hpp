@@ -73,9 +73,9 @@ class Engine final : LinkObserver {
   [[nodiscard]] bool has_copies() const { return endpoints_.copies().has_batch(); }
   /// Null if there are none. The batch and its bytes are the host's until `copied`, and its session
   /// gets no other batch and is not released meanwhile.
-  CopyBatch* begin_copies() {
+  CopyBatch* begin_copies(std::size_t most_remote_reads = CopyBatch::usual_size) {
     require_lock();
-    return endpoints_.copies().begin_batch(environment_.now);
+    return endpoints_.copies().begin_batch(environment_.now, most_remote_reads);
   }
   /// An event like any other, so `advance` comes first if the copies have taken a while.
   void copied(CopyBatch& batch);

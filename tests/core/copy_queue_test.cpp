@@ -82,6 +82,13 @@ TEST_F(Copies, AfterASlowBatchOriginsTakeTurnsCopyByCopyUntilPagesAreQuickAgain)
   for (const std::size_t length : {2, 4, 8, 16, 16}) EXPECT_EQ(next_batch().size(), length);
 }
 
+TEST_F(Copies, OnlyRemoteReadsFormALongerBatch) {
+  for (PoolIndex token = 0; token < 100; ++token) read(one, token);
+  for (PoolIndex token = 100; token < 200; ++token) write(one, token);
+  EXPECT_EQ(end(queue.begin_batch(now, CopyBatch::largest_size)).size(), 100);
+  EXPECT_EQ(end(queue.begin_batch(now, CopyBatch::largest_size)).size(), CopyBatch::usual_size);
+}
+
 TEST_F(Copies, OnlyThoseThatHaveNotBegunAreCancelled) {
   write(one, 0);
   CopyBatch* stuck = queue.begin_batch(now);

@@ -20,7 +20,7 @@ void expect_promises_kept(const TrialPlan& plan) {
       << (plan.flaps ? " --flaps" : "") << (plan.leavers ? " --leavers" : "")
       << (plan.piles ? " --piles" : "") << (plan.addresses ? " --addresses" : "")
       << (plan.pairs ? " --pairs" : "") << (plan.direct ? " --direct" : "")
-      << (plan.suspensions ? " --suspensions" : "") << (plan.cards ? " --cards" : "");
+      << (plan.suspensions ? " --suspensions" : "") << (plan.cards ? " --cards" : "") << (plan.offloads ? " --offloads" : "");
 }
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
@@ -100,6 +100,16 @@ TEST(Simulation, PairRingsBesideDirectConnectionsKeepThePromises) {
                           .leavers = seed % 4 == 3,
                           .pairs = true,
                           .direct = true});
+  }
+}
+
+TEST(Simulation, ReadsAndSendsOnOtherCoresKeepThePromises) {
+  for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
+    expect_promises_kept({.seed = seed,
+                          .stops = seed % 4 == 1,
+                          .flaps = seed % 4 == 2,
+                          .leavers = seed % 4 == 3,
+                          .offloads = true});
   }
 }
 

@@ -21,6 +21,9 @@ class MachineLists {
     if (heads_[machine.value] == index) heads_[machine.value] = next;
   }
 
+  void prefetch(PoolIndex index) const { lists_.prefetch(index); }
+  void prefetch_neighbours(PoolIndex index) const { lists_.prefetch_neighbours(index); }
+
   [[nodiscard]] bool has(wire::MachineId machine) const {
     return machine.value < heads_.size() && heads_[machine.value] != no_index;
   }

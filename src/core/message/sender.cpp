@@ -22,6 +22,8 @@ constexpr std::uint64_t trailing_bytes = kibibyte;
 constexpr std::uint64_t least_spread_bytes = 32 * kibibyte;
 /// Spreading such payloads over lent cores gained with eight, and lost with two.
 constexpr std::size_t least_spreading_cores = 8;
+/// Further on in a payload, the processor looks ahead by itself.
+constexpr std::size_t prefetched_bytes = kibibyte;
 constexpr std::int64_t turn_bytes = 8 * kibibyte;
 /// How long the word lasts that messages find no receives.
 constexpr Duration unawaited_for = 50ms;
@@ -242,6 +244,9 @@ void Sender::start(const Outgoing& operation, ByteView copy) {
     return endpoints_.fail(endpoint, operation.report.request, cause, peer);
   }
   const PoolIndex index = operations_.add(operation);
+  // A burst takes one new place after another.
+  if (index + 1 == operations_.extent())
+    prefetch_ahead_of_writer(reinterpret_cast<const std::byte*>(&operations_[index]), sizeof(Outgoing));
   operations_[index].place = next_place_++;
   by_machine_.add(peer.machine, index);
   endpoint.requests[operation.report.request.value] = {RequestRecord::Place::sender, index};
@@ -291,12 +296,28 @@ BacklogGrace& Sender::grace_of(const Outgoing& message) {
 
 void Sender::send_waiting(Machine& machine, Route& route, Line& line) {
   const PoolIndex index = line.waiting.pop(operations_);
+  if (const Outgoing* next = look_ahead(line.waiting); next != nullptr && next->endpoint != nullptr) {
+    const ByteView payload = bytes_in_hand(*next, {});
+    prefetch_bytes(payload.first(std::min(payload.size(), prefetched_bytes)));
+  }
   if (&line != &route.lines.front()) uncount_waiting(route, operations_[index]);
   if (operations_[index].stage == Stage::ended) {
     remove(index);
   } else {
     transmit(machine, route, line, index, {});
   }
+}
+
+/// On a dense machine the queues outgrow the cache. This asks for the second operation of one, and
+/// returns the first, which the last call has asked for.
+const Sender::Outgoing* Sender::look_ahead(const PoolQueue& queue) const {
+  if (queue.empty()) return nullptr;
+  const Outgoing& first = operations_[queue.front()];
+  if (first.next != no_index) {
+    prefetch_bytes(std::as_bytes(std::span{&operations_[first.next], 1}));
+    by_machine_.prefetch(first.next);
+  }
+  return &first;
 }
 
 /// One-sided operations are unordered, so a short one need not wait for long ones.

@@ -317,6 +317,7 @@ class Sender {
   void uncount_waiting(Route& route, const Outgoing& message);
   BacklogGrace& grace_of(const Outgoing& message);
   void send_waiting(Machine& machine, Route& route, Line& line);
+  const Outgoing* look_ahead(const PoolQueue& queue) const;
   void bring_up_access(Route& route);
   [[nodiscard]] bool is_one_too_many(const Route& route, std::uint64_t length) const;
   [[nodiscard]] bool is_in_the_way(const Route& route, std::uint64_t length) const;

@@ -371,6 +371,10 @@ PoolIndex Sender::take_answered(Machine& machine, Route& route, wire::SequenceNu
 
 PoolIndex Sender::take_oldest_sent(Machine& machine, Route& route) {
   const PoolIndex index = route.sent.pop(operations_);
+  if (const Outgoing* next = look_ahead(route.sent); next != nullptr && next->endpoint != nullptr) {
+    prefetch_line_for_writing(&next->endpoint->requests[next->report.request.value]);
+    by_machine_.prefetch_neighbours(route.sent.front());
+  }
   const Outgoing& operation = operations_[index];
   const Duration turnaround = environment_.now - operation.sent_at;
   if (operation.carried && operation.window_share >= RateGauge::shortest_sample) {

@@ -1,5 +1,6 @@
 #include "core/transfer/access_responder.hpp"
 
+#include "base/prefetch.hpp"
 #include "core/endpoint/lasting_loss.hpp"
 #include "wire/contexts.hpp"
 
@@ -180,7 +181,9 @@ void AccessResponder::copied(Endpoint& endpoint, PoolIndex token, const Copy& co
     case Copy::Outcome::failed: return answer(token, environment_.fault_in(*endpoint.session));
     case Copy::Outcome::busy:
       if (pending_[token].refusal != Cause::none) return answer(token, pending_[token].refusal);
-      return busy_.push_back(token);
+      if (copy.kind == Copy::Kind::update) return busy_.push_back(token);
+      return endpoints_.copies().read(endpoint, {this, token, pending_[token].origin, true},
+                                      pending_[token].atomic.word);
   }
 }
 
@@ -211,7 +214,9 @@ void AccessResponder::answer(PoolIndex token, Cause cause, std::uint64_t value, 
                                   .length = static_cast<std::uint32_t>(bytes.size()),
                                   .sequence = access.sequence,
                                   .value = value};
-    copy_bytes(links_.stream_to(*access.machine).append(frame).data(), bytes);
+    const ByteSpan room = links_.stream_to(*access.machine).append(frame);
+    prefetch_ahead_of_writer(room.data(), sizeof(frame) + room.size());
+    copy_bytes(room.data(), bytes);
   }
   regions_.release(access.key);
   pending_.remove(token);

@@ -237,6 +237,7 @@ std::shared_ptr<Lane> BulkLanes::find(std::uint64_t number) {
 }
 
 Lane::Turn BulkLanes::take_turn(std::uint64_t number, ByteSpan scratch, int pieces) {
+  if (number == Offloads::lane) return offloads_.take_turn(pieces > 1);
   const auto lane = find(number);
   if (!lane) return {};
   watch_.enter(lane);

@@ -6,6 +6,7 @@
 
 #include "net/bulk/copy_workers.hpp"
 #include "net/bulk/lane_watch.hpp"
+#include "net/bulk/offloads.hpp"
 #include "net/tcp/tcp_lanes.hpp"
 #include "os/send_progress.hpp"
 
@@ -54,6 +55,7 @@ class BulkLanes {
   void note_use(wire::MachineId machine) { by_machine_[machine].used_at = Clock::now(); }
 
   CopyWorkers& workers() { return workers_; }
+  Offloads& offloads() { return offloads_; }
 
   LaneWatch& watch() { return watch_; }
   /// Leaves a stuck lane within this machine to its slice, and returns that, unless it is no news.
@@ -99,6 +101,7 @@ class BulkLanes {
   AdaptiveMutex mutex_;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<Lane>> by_number_;
   LaneWatch watch_;
+  Offloads offloads_{board_};
   CopyWorkers workers_;  ///< Last, so that its threads stop before the lanes go.
 };
 

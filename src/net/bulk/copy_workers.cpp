@@ -63,6 +63,13 @@ void CopyWorkers::dispatch() {
   hand_out(nullptr, std::nullopt);
 }
 
+void CopyWorkers::call(std::uint64_t lane) {
+  start();
+  std::unique_lock lock(mutex_);
+  ready_.push_front(lane);
+  assign(std::move(lock), nullptr);
+}
+
 bool CopyWorkers::are_at_work() const {
   return std::ranges::any_of(workers_, &Worker::is_at_work);
 }

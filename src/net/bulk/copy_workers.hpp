@@ -64,6 +64,8 @@ class CopyWorkers {
   bool start();
   /// Hands the lanes that are ready to the workers that are free, after a `start`.
   void dispatch();
+  /// The same for one that no descriptor shows to be ready. It comes first.
+  void call(std::uint64_t lane);
   /// Hands out the lanes that wait only for workers which have since turned out to be held up.
   void pass_by_late_workers(Instant now) {
     if (now >= limited_until_.load(std::memory_order_relaxed)) hand_out(nullptr, std::nullopt);
@@ -121,7 +123,7 @@ class CopyWorkers {
   std::atomic<Instant> limited_until_ = Instant::max();
 
   AdaptiveMutex mutex_;              ///< Held in no system call but a thread's start.
-  std::deque<std::uint64_t> ready_;  ///< Holds each lane at most once.
+  std::deque<std::uint64_t> ready_;  ///< Holds each lane of the poller at most once.
   std::deque<Worker> workers_;
   bool stopping_ = false;
 };

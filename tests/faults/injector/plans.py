@@ -19,6 +19,7 @@ LARGE_BLOCKS = ["--block-bytes", 4 << 20]
 BULK = ["--bulk", "--block-bytes", 16 << 20, "--pace", 0.05]
 LATE_BLOCKS = [*LARGE_BLOCKS, "--late-blocks", 0.2]
 POLLING = {"ORRERY_POLL": "1"}
+OFFLOADING = {"ORRERY_OFFLOAD": "always"}
 SLOW_LINKS = {"ORRERY_NETWORK": "ethernet-1"}
 SPARSE = ["--pace", 0.3, "--block-bytes", 128 << 10, "--strangers-from", 4e9]
 
@@ -125,7 +126,7 @@ def _under_strain(name, pause=f.StopAgentBeforeCopy, **conditions):
     return Plan(name, rounds, machines=3, **conditions)
 
 
-def _lent_cores():
+def _lent_cores(name, **conditions):
     """A rank on every core, so that the faults find agents on cores that ranks have lent them."""
     rounds = [
         [fault(f.KillRank, 0, [1])],
@@ -136,7 +137,7 @@ def _lent_cores():
         [fault(f.StopAgent, 2, [1])],
         [fault(f.Cut, LASTING, [1])],
     ]
-    return Plan("lent-cores", rounds, machines=2, pinned=True, spare_cores=False, appetite=4)
+    return Plan(name, rounds, machines=2, pinned=True, spare_cores=False, appetite=4, **conditions)
 
 
 def neighbours(_random):
@@ -354,7 +355,9 @@ def full(random):
     return [Plan(f"job-{n}", rounds[n::MIXED_JOBS]) for n in range(MIXED_JOBS)] + [
         _first_contact(),
         _under_strain("full-load", client_options=["--pace", 0, *LARGE_BLOCKS], appetite=5),
-        _lent_cores(),
+        _lent_cores("lent-cores"),
+        _lent_cores("lent-cores-offloading", settings=OFFLOADING),
+        _under_strain("offloading", client_options=["--pace", 0], settings=OFFLOADING, appetite=5),
         _under_strain("tight-budgets", settings=TIGHT_BUDGETS),
         _under_strain("other-settings", f.StopAgent, settings=OTHER_SETTINGS),
         _under_strain("polling", client_options=LARGE_BLOCKS, settings=POLLING, appetite=5),

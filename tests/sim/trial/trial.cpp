@@ -24,12 +24,12 @@ void print_crash_note() {
 
 void name_seed_on_crash(const TrialPlan& plan) {
   crash_note =
-      fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}{}{}{}{}\n", plan.seed,
+      fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}{}{}{}{}{}\n", plan.seed,
                   plan.machines, plan.stops ? " --stops" : "", plan.flaps ? " --flaps" : "",
                   plan.leavers ? " --leavers" : "", plan.holdups ? " --holdups" : "",
                   plan.stints ? " --stints" : "", plan.piles ? " --piles" : "",
                   plan.addresses ? " --addresses" : "", plan.pairs ? " --pairs" : "",
-                  plan.direct ? " --direct" : "", plan.suspensions ? " --suspensions" : "");
+                  plan.direct ? " --direct" : "", plan.suspensions ? " --suspensions" : "", plan.offloads ? " --offloads" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();
@@ -132,6 +132,7 @@ class Trial {
     world_.pair_bug = plan.pair_bug;
     workload_.favours_chats = plan.direct;
     world_.direct_bug = plan.direct_bug;
+    world_.offloads = plan.offloads;
     if (plan.stints) world_.work_between_looks = core::BatchLimit::length;
   }
 

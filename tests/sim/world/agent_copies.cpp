@@ -68,14 +68,19 @@ void Agent::end_holdup(Process& process) {
 /// engine meanwhile, so any event can come while one is in flight.
 void Agent::make_copies() {
   for (engine_->work(); engine_->has_copies(); engine_->work()) {
-    core::CopyBatch& batch = *engine_->begin_copies();
+    core::CopyBatch& batch = *engine_->begin_copies(world_.offloads ? core::CopyBatch::largest_size : core::CopyBatch::usual_size);
+    const bool is_offloaded = world_.offloads && batch.is_of_remote_reads;
     Process& process = process_of(batch.session);
     world_.timeline.require(batches_.emplace(&process, &batch).second,
                             "contract: {} has two batches of copies in flight", process);
     for (Copy& copy : batch.copies) {
       copy.outcome = is_word_busy(process, copy) ? Copy::Outcome::busy : Copy::Outcome::failed;
     }
-    if (!world_.random().one_in(4)) {
+    if (is_offloaded) {
+      const std::size_t most = std::min(batch.copies.size(), core::CopyBatch::usual_size);
+      for (Copy& copy : std::span{batch.copies}.subspan(1 + world_.random().up_to(most - 1)))
+        copy.outcome = Copy::Outcome::busy;
+    } else if (!world_.random().one_in(4)) {
       continue_batch(process, 0);
       continue;
     }

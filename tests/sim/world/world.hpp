@@ -105,6 +105,7 @@ class World {
   const std::optional<std::uint32_t> messages_before_connection;
   /// How far an agent's work clock moves at each look. With none, no batch ever ends.
   Duration work_between_looks{};
+  bool offloads = false;  ///< As in a TrialPlan.
   const std::uint16_t ranks_per_machine;
 
   std::deque<Agent> agents;
