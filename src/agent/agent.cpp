@@ -30,14 +30,10 @@ constexpr Duration chain_time = 10ms;
 /// rank's own thread takes four times as much.
 constexpr std::size_t piece_bytes = 128 * kibibyte;
 constexpr std::size_t piece_bytes_beside_reads = 24 * kibibyte;
+/// So many don't keep one engine busy for long, and have no core to spare for it.
+constexpr std::size_t most_ranks_without_offloads = 8;
 /// An agent that nobody owns stops waiting for its ranks after this.
 constexpr TimeLimit attach_patience = at_least(120s);
-const std::size_t X_CORES = knob("X_CORES", 9);
-const int X_WORKERS = knob("X_WORKERS", 2);
-const int X_MODE = knob("X_MODE", 1);
-const int X_FOLLOW = knob("X_FOLLOW", 1);
-const int X_SPIN = knob("X_SPIN", 0);
-const int X_READS = knob("X_READS", 1);
 
 }  // namespace
 
@@ -64,7 +60,7 @@ Agent::Agent(Inheritance inheritance)
                       placement_.stand_by();
                     },
                 .control = [this] { control(); }}),
-      polling_threads_(cores_, lenders_, threads_.lock(), poller_, bulk_lanes_.workers(), offloads_,
+      polling_threads_(cores_, lenders_, threads_.lock(), poller_, bulk_lanes_.workers(),
                        {.has_results = [this] { return bulk_lanes_.board().has_events() || offloads_.has_ended(); },
                         .round = std::bind_front(&Agent::run_on_lent_core, this),
                         .ring =
@@ -202,7 +198,7 @@ bool Agent::run_among_ranks() {
       threads_.lock().put_down(PollingThreads::patience);
       return false;
     }
-    placement_.review(Clock::now(), X_MODE && offloads_.are_wanted);
+    placement_.review(Clock::now(), is_saturated_);
     bool goes_on = over_ || work_is_left;
     if (!goes_on && !await_batch(round_start, goes_on)) return false;
     if (goes_on) {
@@ -237,13 +233,13 @@ std::optional<PollingThreads::RoundEnd> Agent::run_on_lent_core(std::span<const 
   if (!tend_offloads()) return std::nullopt;
 
   const bool work_is_left = !network_.prepare_to_sleep() || engine_.has_more_to_flush() ||
-                            has_copies() || has_stalled_lanes() || offloads_.has_waiting();
+                            has_copies() || has_stalled_lanes() || offloads_.need_tending();
   const bool owes = engine_.owes_awaited_acknowledgement();
   const Duration pause = owes ? reply_time : idle_flush_interval;
   return PollingThreads::RoundEnd{.next_due = work_is_left ? now_ : Clock::now() + pause,
                                   .had_operations = std::exchange(operations_, 0) > 0,
                                   .is_unfinished = work_is_left || owes,
-                                  .is_for_control_thread = X_MODE && worked && offloads_.are_wanted};
+                                  .is_for_control_thread = worked && is_saturated_};
 }
 
 /// True if work is left for another round.
@@ -256,7 +252,7 @@ bool Agent::end_round(std::size_t commands) {
   const bool turn_was_cut = commands >= core::CommandBatch::most_pulls && sessions_.has_commands();
   return network_.take_news_of_full_read() || network_.streams().unread_streams() > 0 ||
          turn_was_cut || engine_.has_more_to_flush() || has_copies() || has_stalled_lanes() ||
-         offloads_.has_waiting() || offloads_.has_ended() || (X_SPIN && offloads_.has_unfinished());
+         offloads_.need_tending();
 }
 
 /// Makes the calls on the ranks' memory that the round's input has led to, for about a millisecond
@@ -276,7 +272,7 @@ bool Agent::make_copies() {
     while (engine_.has_copies()) {
       if (!threads_.may_call() || !limit.admits_long_item()) return true;
       const std::size_t most =
-          offloads_.are_wanted ? core::CopyBatch::largest_size : core::CopyBatch::usual_size;
+          is_saturated_ ? core::CopyBatch::largest_size : core::CopyBatch::usual_size;
       if (!make_batch(*engine_.begin_copies(most))) return false;
     }
     hand_out_offloads();
@@ -285,6 +281,7 @@ bool Agent::make_copies() {
 }
 
 /// If a rank's last batch was slow, its next is likely to be, and nobody else should wait for it.
+/// Such a batch must not take a copy worker from the lanes either.
 bool Agent::make_batch(core::CopyBatch& batch) {
   Session& session = sessions_[batch.session];
   operations_ += batch.copies.size();
@@ -293,7 +290,7 @@ bool Agent::make_batch(core::CopyBatch& batch) {
     advance_clock();
     engine_.copied(batch);
   };
-  if (X_READS && offloads_.are_wanted && batch.is_of_remote_reads && !session.last_batch_was_slow) {
+  if (is_saturated_ && batch.is_of_remote_reads && !session.last_batch_was_slow) {
     offloads_.stage({[this, &batch, &session] { copy(batch, session); }, report});
     return true;
   }
@@ -314,14 +311,18 @@ void Agent::copy(core::CopyBatch& batch, Session& session) {
   for (core::Copy& copy : rest) copy.outcome = core::Copy::Outcome::busy;
 }
 
+/// A saturated engine is kept off lent cores, since each move to one would cost it its cache.
 void Agent::review_load() {
-  const bool is_forced = settings_.offload == Offloading::always;
-  if (!is_forced && (cores_.size() < X_CORES || settings_.offload == Offloading::off)) return;
-  offloads_.are_wanted = is_forced || saturation_.review(now_);
-  polling_threads_.set_saturated(offloads_.are_wanted);
-  if (!offloads_.are_wanted) return;
-  if (X_FOLLOW) polling_threads_.note_busy_lanes(now_);
-  if (X_MODE) polling_threads_.reserve_engine(now_);
+  const std::size_t ranks = engine_.directory().ranks_on(plan_.machine);
+  const bool is_dense = std::min(ranks, cores_.size()) > most_ranks_without_offloads;
+  is_saturated_ = settings_.offload == Offloading::automatic
+                      ? is_dense && saturation_.review(now_, engine_.operations_under_way())
+                      : settings_.offload == Offloading::always;
+  if (is_saturated_) polling_threads_.reserve_engine(now_);
+}
+
+void Agent::hand_out_offloads() {
+  if (offloads_.publish()) bulk_lanes_.workers().call(net::Offloads::lane);
 }
 
 /// For the end of each round.
@@ -329,14 +330,6 @@ bool Agent::tend_offloads() {
   hand_out_offloads();
   if (!offloads_.has_overdue() || !threads_.may_call()) return true;
   return threads_.call([this] { offloads_.run_one(); }, [] {});
-}
-
-/// Lent cores look for them by themselves.
-void Agent::hand_out_offloads() {
-  if (!offloads_.has_unfinished()) return;
-  offloads_.publish();
-  if (!polling_threads_.has_followers() && offloads_.needs_worker(X_WORKERS))
-    bulk_lanes_.workers().call(net::Offloads::lane);
 }
 
 /// Each link of a chain of reads may wait behind this at both ends.
@@ -362,7 +355,6 @@ void Agent::flush(bool bare_acknowledgements) {
   if (!engine_.owes_acknowledgements()) acknowledged_at_ = now_;
   bare_acknowledgements |= now_ - acknowledged_at_ >= acknowledgement_interval;
   engine_.flush(bare_acknowledgements);
-  hand_out_offloads();
   sessions_.flush(now_);
   if (network_.take_news_of_busy_lanes()) polling_threads_.note_busy_lanes(now_);
   if (bare_acknowledgements || !engine_.owes_acknowledgements()) acknowledged_at_ = now_;
@@ -377,7 +369,7 @@ void Agent::dispatch_lanes() {
 bool Agent::sleep() {
   bulk_lanes_.board().control_asleep = true;
   const bool may_sleep = !engine_.has_more_to_flush() && !has_copies() &&
-                         !offloads_.has_waiting() && !offloads_.has_ended() &&
+                         !offloads_.need_tending() &&
                          sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
   Instant until = sessions_.next_visit(now_, engine_.next_flush() + suspended_);
   if (bulk_lanes_.workers().are_at_work() || bulk_lanes_.watch().has_turns())

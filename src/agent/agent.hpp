@@ -55,8 +55,8 @@ class Agent final : core::Host {
   void copy(core::CopyBatch& batch, Session& session);
   [[nodiscard]] bool copy_a_piece();
   [[nodiscard]] bool tend_offloads();
-  void hand_out_offloads();
   void review_load();
+  void hand_out_offloads();
 
   std::optional<PollingThreads::RoundEnd> run_on_lent_core(std::span<const epoll_event> events,
                                                            bool is_last);
@@ -184,6 +184,7 @@ class Agent final : core::Host {
   Instant polled_at_;
   Instant flushed_at_;
   Instant acknowledged_at_;
+  bool is_saturated_ = false;
   bool is_resting_ = false;  ///< The control thread has put down the lock to wait.
   bool finished_ = false;
   bool over_ = false;

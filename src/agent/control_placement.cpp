@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "agent/saturation.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::agent {
@@ -17,7 +16,7 @@ constexpr Duration review_interval = 100us;
 /// A move takes tens of microseconds, so the thread works for this long between two.
 constexpr Duration shortest_stay = 200us;
 /// The queues of a saturated engine fill a cache, and a move makes it fetch them all again.
-const Duration saturated_stay = 1us * knob("X_ROTATE", 4000);
+constexpr Duration saturated_stay = 8ms;
 /// A thread that has used this much CPU time within `busy_span` counts as busy for as long again.
 constexpr Duration busy_cpu_time = 4ms;
 constexpr Duration busy_span = 20ms;

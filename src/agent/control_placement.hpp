@@ -19,7 +19,7 @@ class ControlPlacement {
   void begin();
   /// For the thread to call between its rounds. Charges its core, and may move it to a cheaper one.
   /// A saturated engine stays for longer, and leaves even a waiting rank's core in turn.
-  void review(Instant now, bool is_saturated = false);
+  void review(Instant now, bool is_saturated);
 
  private:
   ipc::Cores& cores_;

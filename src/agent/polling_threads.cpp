@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 
-#include "agent/saturation.hpp"
 #include "base/threads.hpp"
 
 namespace orrery::agent {
@@ -39,19 +38,17 @@ constexpr Duration longest_backoff = 500ms;
 /// A yield puts a thread back by its time slice over its weight. This matches the usual slice of a
 /// rank, which has a third of the weight, so that one yield of either reaches the other.
 constexpr Duration time_slice = 9ms;
-const Duration X_STAY = 1us * knob("X_STAY", 0);
 
 }  // namespace
 
 PollingThreads::PollingThreads(ipc::Cores& cores, Lenders& lenders, EngineLock& lock,
-                               const os::Poller& poller, net::CopyWorkers& workers, net::Offloads& offloads, Duties duties)
+                               const os::Poller& poller, net::CopyWorkers& workers, Duties duties)
     : cores_(cores),
       lenders_(lenders),
       board_(lenders.board()),
       lock_(lock),
       poller_(poller),
       workers_(workers),
-      offloads_(offloads),
       duties_(std::move(duties)) {
   board_.rank_niceness = cores.rank_niceness();
   board_.claimant = no_core;
@@ -236,8 +233,7 @@ bool PollingThreads::poll(Thread& self, const Loan& loan, Progress& progress, In
   progress.follows_until =
       std::max<Instant>(now + runner_up_time, board_.lanes_busy_until.load(relaxed));
   net::CopyWorkers::Substitute substitute(workers_, self.index);
-  const Instant stays_until = now + X_STAY;
-  while ((loan.lasts(now) || (now < stays_until && has_claim(self) && is_saturated_.load(relaxed))) && board_.has_traffic.load(relaxed) && lenders_.is_current(self.lenders) &&
+  while (loan.lasts(now) && board_.has_traffic.load(relaxed) && lenders_.is_current(self.lenders) &&
          !stopping_.load(relaxed)) {
     if (!substitute.is_present() && board_.has_busy_lanes(now)) substitute.arrive();
     Found found = Found::nothing;
@@ -246,9 +242,6 @@ bool PollingThreads::poll(Thread& self, const Loan& loan, Progress& progress, In
       found = look_for_work(self, progress, now);
     } else if (substitute.has_turn()) {
       take_turn(self, substitute);
-      progress.follows_until = board_.lanes_busy_until.load(relaxed);
-      found = Found::operations;
-    } else if (run_offload(self)) {
       progress.follows_until = board_.lanes_busy_until.load(relaxed);
       found = Found::operations;
     } else if (now < progress.follows_until) {
@@ -289,14 +282,6 @@ void PollingThreads::take_turn(Thread& self, net::CopyWorkers::Substitute& subst
   substitute.take_turn();
   start_watching(self);
   note_busy_lanes(Clock::now());
-}
-
-bool PollingThreads::run_offload(Thread& self) {
-  if (!offloads_.has_waiting()) return false;
-  stop_watching(self);
-  const bool has_worked = offloads_.run_one();
-  start_watching(self);
-  return has_worked;
 }
 
 void PollingThreads::start_watching(Thread& self) {

@@ -18,7 +18,6 @@
 #include "agent/lenders.hpp"
 #include "ipc/cores.hpp"
 #include "net/bulk/copy_workers.hpp"
-#include "net/bulk/offloads.hpp"
 #include "os/poller.hpp"
 
 namespace orrery::agent {
@@ -47,7 +46,7 @@ class PollingThreads {
   };
 
   PollingThreads(ipc::Cores& cores, Lenders& lenders, EngineLock& lock, const os::Poller& poller,
-                 net::CopyWorkers& workers, net::Offloads& offloads, Duties duties);
+                 net::CopyWorkers& workers, Duties duties);
   ~PollingThreads();
 
   /// Starts as many as the system allows. A core that has none is never lent.
@@ -58,16 +57,8 @@ class PollingThreads {
   /// Slices are moving, or soon will be. Any thread may say so.
   void note_busy_lanes(Instant now);
 
-  void set_saturated(bool is_saturated) {
-    if (is_saturated_.load(std::memory_order_relaxed) != is_saturated) is_saturated_ = is_saturated;
-  }
-  /// For a moment, the threads only follow, and leave the engine to a control thread.
+  /// For a few milliseconds the threads only follow, and leave the engine to a control thread.
   void reserve_engine(Instant now);
-  /// Whether a thread looks for offloads, beside the one that runs the engine.
-  [[nodiscard]] bool has_followers() const {
-    const bool is_lent = next_due_.load(std::memory_order_relaxed) != with_control_thread;
-    return watchers_.load(std::memory_order_relaxed) > (is_lent ? 1 : 0);
-  }
 
   // For the control thread.
 
@@ -116,7 +107,6 @@ class PollingThreads {
   Found make_round(EngineLock::Mark mark, std::span<const epoll_event> events, bool is_last);
   void follow(net::CopyWorkers::Substitute& substitute, Progress& progress, Instant now) const;
   void take_turn(Thread& self, net::CopyWorkers::Substitute& substitute);
-  bool run_offload(Thread& self);
   void start_watching(Thread& self);
   void stop_watching(Thread& self);
   [[nodiscard]] bool has_claim(const Thread& self) const;
@@ -132,14 +122,12 @@ class PollingThreads {
   EngineLock& lock_;
   const os::Poller& poller_;
   net::CopyWorkers& workers_;
-  net::Offloads& offloads_;
   const Duties duties_;
   /// How many threads poll and are in no turn, so that they would soon make a round that is due.
   alignas(cache_line_bytes) std::atomic<int> watchers_ = 0;
   std::atomic<Instant> next_due_ = with_control_thread;
   std::atomic<Duration> polled_in_vain_{};
   alignas(cache_line_bytes) std::atomic<bool> stopping_ = false;
-  std::atomic<bool> is_saturated_ = false;
   std::deque<Thread> threads_;
 };
 

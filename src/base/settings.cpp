@@ -138,7 +138,7 @@ std::span<const SettingDescription> setting_descriptions() {
       choice("direct_connections", &Settings::direct_connections, {"off", "on"},
              "whether busy pairs of ranks on two machines get connections of their own"),
       choice("offload", &Settings::offload, {"automatic", "off", "always"},
-             "when an agent spreads the system calls of small operations over its cores"),
+             "when an agent leaves the copies for remote reads to its other cores"),
       choice("give_way", &Settings::give_way, {"off", "on"},
              "whether a rank that shares its own core with the agent lowers its priority"),
       choice("even_out", &Settings::even_out, {"off", "on"},

@@ -97,13 +97,11 @@ class LentCores : public testing::Test {
   std::atomic<int> turns_of_workers = 0;
   net::CopyWorkers workers{cores, lanes,
                            [this](std::uint64_t, ByteSpan, int) { return take_turn(); }};
-  net::Offloads offloads{lanes};
   PollingThreads threads{cores,
                          lenders,
                          lock,
                          poller,
                          workers,
-                         offloads,
                          {.has_results = [] { return false; },
                           .round = [this](auto, bool is_last) { return make_round(is_last); },
                           .ring = [] {}}};

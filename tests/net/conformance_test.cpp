@@ -162,37 +162,6 @@ TEST_P(Conformance, TheStreamKeepsItsOrderInBothDirections) {
   EXPECT_FALSE(a.has_lost_connection() || b.has_lost_connection());
 }
 
-TEST_P(Conformance, TheStreamKeepsItsOrderWhileItsSendsMoveBetweenCores) {
-  connect();
-  std::vector<std::byte> sent;
-  for (std::size_t count = 0; count < 12; ++count) {
-    a.offloads().are_wanted = count % 3 != 0;
-    const ByteView bytes = ByteView{source}.last(source.size() >> count % 4 * 4);
-    transmit_all(a, bytes);
-    sent.insert(sent.end(), bytes.begin(), bytes.end());
-  }
-  ASSERT_TRUE(run_until([&] { return b.stream.size() >= sent.size(); }));
-  EXPECT_TRUE(b.stream == sent);
-  EXPECT_FALSE(a.has_lost_connection() || b.has_lost_connection());
-}
-
-TEST_P(Conformance, ASendThatAnotherCoreMakesLateStaysOutOfTheNextConnection) {
-  connect();
-  a.offloads().are_wanted = true;
-  a.runs_offloads = false;
-  std::ignore = a->transmit(a.other, source);
-  a->disconnect(a.other);
-  b->disconnect(b.other);
-
-  connect();
-  a.runs_offloads = true;
-  const ByteView bytes = ByteView{source}.last(slice_bytes);
-  transmit_all(a, bytes);
-  ASSERT_TRUE(run_until(
-      [&] { return b.stream.size() >= bytes.size() && !a.offloads().has_unfinished(); }));
-  EXPECT_TRUE(std::ranges::equal(b.stream, bytes));
-}
-
 TEST_P(Conformance, AStreamThatIsNotReadHoldsUpNoSlice) {
   connect();
   b.reads = false;

@@ -36,17 +36,13 @@ class Machine final : Listener, Client {
         backend_->on_ready(token, event.events, Clock::now());
     }
     backend_->poll();
-    offloads().finish();
-    offloads().publish();
-    if (runs_offloads && offloads().needs_worker(1)) lanes_.workers().call(Offloads::lane);
     lanes_.workers().dispatch();
   }
   /// If true, `descriptor` becomes readable when there is more to do.
   bool prepare_to_sleep() {
     lanes_.board().control_asleep = true;
-    return backend_->prepare_to_sleep() && !(runs_offloads && offloads().has_unfinished());
+    return backend_->prepare_to_sleep();
   }
-  Offloads& offloads() { return lanes_.offloads(); }
   [[nodiscard]] const Descriptor& descriptor() const { return poller_.descriptor(); }
 
   [[nodiscard]] wire::Greeting greeting(wire::Purpose purpose) const {
@@ -71,7 +67,6 @@ class Machine final : Listener, Client {
   wire::AgentId peer;
   bool accepts = true;
   bool reads = true;
-  bool runs_offloads = true;
 
   std::vector<Event> events;
   std::vector<std::vector<std::byte>> datagrams;

@@ -103,7 +103,7 @@ TEST(Simulation, PairRingsBesideDirectConnectionsKeepThePromises) {
   }
 }
 
-TEST(Simulation, ReadsAndSendsOnOtherCoresKeepThePromises) {
+TEST(Simulation, ReadsOnOtherCoresKeepThePromises) {
   for (std::uint64_t seed = 0; seed < seeds_per_batch / 2; ++seed) {
     expect_promises_kept({.seed = seed,
                           .stops = seed % 4 == 1,

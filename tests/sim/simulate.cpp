@@ -27,7 +27,7 @@ int main(int count, char** arguments) {
   app.add_flag("--direct", plan.direct, "give pairs direct connections, and favour their messages");
   app.add_flag("--suspensions", plan.suspensions, "favour suspensions of the whole job");
   app.add_flag("--cards", plan.cards, "give slices the rules of a real card");
-  app.add_flag("--offloads", plan.offloads, "have agents leave reads and sends to other cores");
+  app.add_flag("--offloads", plan.offloads, "have agents leave remote reads to other cores");
   app.add_flag("--verbose", plan.verbose, "print every event");
   CLI11_PARSE(app, count, arguments);
 

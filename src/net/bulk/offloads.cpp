@@ -3,46 +3,37 @@
 namespace orrery::net {
 namespace {
 
-/// A worker then asks whether another core has become cheaper, or a lane has waited longer.
+/// A worker then asks whether another core has become cheaper, or a lane is waiting.
 constexpr Duration longest_turn = 500us;
 /// Waking a worker again would cost the engine and the rank about as much.
 constexpr Duration lingering_time = 50us;
 
 }  // namespace
 
-void Offloads::publish() {
-  if (staged_.empty()) return;
-  unfinished_ += staged_.size();
-  const Instant now = Clock::now();
-  {
+bool Offloads::publish() {
+  if (!staged_.empty()) {
+    published_ += staged_.size();
+    const Instant now = Clock::now();
     const std::lock_guard lock(waiting_mutex_);
     for (Job& job : staged_) waiting_.push_back({std::move(job), now});
+    staged_.clear();
     waiting_since_ = waiting_.front().since;
   }
-  staged_.clear();
-}
-
-bool Offloads::needs_worker(int most) {
-  if (unfinished_ == 0 || !has_waiting()) return false;
+  if (published_ == 0 || !has_waiting()) return false;
   const int workers = workers_.load();
-  const bool are_behind = Clock::now() - patience / 2 > waiting_since_.load();
-  if (workers >= most || (workers > 0 && !are_behind)) return false;
+  if (workers >= most_workers || (workers > 0 && !has_waited_for(patience / 2))) return false;
   ++workers_;
   return true;
 }
 
-bool Offloads::has_overdue() const {
-  return unfinished_ > 0 && Clock::now() - patience > waiting_since_.load();
-}
-
 bool Offloads::finish() {
-  if (unfinished_ == 0 || !has_ended()) return false;
+  if (published_ == 0 || !has_ended()) return false;
   {
     const std::lock_guard lock(ended_mutex_);
     has_ended_ = false;
     ended_.swap(finishing_);
   }
-  unfinished_ -= finishing_.size();
+  published_ -= finishing_.size();
   for (const Job& job : finishing_) job.sequel();
   finishing_.clear();
   return true;
@@ -50,8 +41,8 @@ bool Offloads::finish() {
 
 bool Offloads::run_one() {
   if (!has_waiting()) return false;
-  std::unique_lock lock(waiting_mutex_, std::try_to_lock);
-  if (!lock || waiting_.empty()) return false;
+  std::unique_lock lock(waiting_mutex_);
+  if (waiting_.empty()) return false;
   Job job = std::move(waiting_.front().job);
   waiting_.pop_front();
   waiting_since_ = waiting_.empty() ? Instant::max() : waiting_.front().since;
@@ -68,13 +59,13 @@ bool Offloads::run_one() {
 }
 
 Lane::Turn Offloads::take_turn(bool lingers) {
-  if (!lingers) run_one();
   const Instant start = Clock::now();
-  for (Instant now = start, worked_at = start;
-       lingers && now - worked_at < lingering_time && now - start < longest_turn;) {
+  for (Instant worked_at = start;;) {
     const bool has_worked = run_one();
-    now = Clock::now();
+    const Instant now = Clock::now();
     if (has_worked) worked_at = now;
+    if (!lingers || now - worked_at >= lingering_time || now - start >= longest_turn) break;
+    spin_pause();
   }
   if (has_waiting()) return {.still_ready = true};
   --workers_;

@@ -11,9 +11,6 @@ namespace {
 
 /// From one machine in one round, so that a flood from one delays no other.
 constexpr std::size_t read_bytes = 128 * kibibyte;
-/// A shorter send costs little more than handing it to another core does.
-const std::size_t least_offloaded_bytes = (getenv("X_SEND") ? atol(getenv("X_SEND")) : 8) * kibibyte;
-constexpr std::size_t most_offloaded_bytes = 512 * kibibyte;
 /// What a connection keeps of its buffer for the start of a record.
 constexpr std::size_t idle_buffer_bytes = 32 * kibibyte;
 /// For so many ticks of a shortage of descriptors, closing one machine's idle lanes may end it.
@@ -70,9 +67,8 @@ void TcpNetwork::tick(Instant now) {
   acceptor_.tick(now);
   knocker_.tick(now);
   // Trimming after each read would have a burst allocate, and fault in, a buffer for every payload.
-  for (const auto& control : controls_) {
-    if (control && control->checks) control->checks->reader.trim(idle_buffer_bytes);
-    if (control && !control->is_with_job && !lanes_->offloads().are_wanted) control->outbox.trim(0);
+  for (Control& control : controls_) {
+    if (control.checks) control.checks->reader.trim(idle_buffer_bytes);
   }
 }
 
@@ -158,43 +154,18 @@ void TcpNetwork::dial_directly(wire::MachineId machine, const wire::Greeting& gr
 
 std::size_t TcpNetwork::transmit(wire::MachineId machine, ByteView bytes) {
   Control& control = control_of(machine);
-  if (control.awaits_room || control.is_with_job) return 0;
-  if (lanes_->offloads().are_wanted && bytes.size() >= least_offloaded_bytes)
-    return offload(machine, bytes.first(std::min(bytes.size(), most_offloaded_bytes)));
+  if (control.awaits_room) return 0;
   // A broken connection is found out by reading, which keeps this from calling the engine.
   const std::size_t sent = control.send(bytes);
-  if (sent < bytes.size() || control.backed_up()) await_room(machine);
+  if (sent < bytes.size() || control.backed_up()) {
+    control.awaits_room = true;
+    poller_.watch(control.socket, EPOLLIN | EPOLLOUT, {os::Source::control, machine.value});
+  }
   return sent;
 }
 
-void TcpNetwork::await_room(wire::MachineId machine) {
-  Control& control = control_of(machine);
-  control.awaits_room = true;
-  poller_.watch(control.socket, EPOLLIN | EPOLLOUT, {os::Source::control, machine.value});
-}
-
-/// To the other end, bytes that a job sends late are only bytes that the network has delayed.
-std::size_t TcpNetwork::offload(wire::MachineId machine, ByteView bytes) {
-  const std::shared_ptr<Control>& control = controls_[machine.value];
-  control->outbox.append(bytes);
-  control->is_with_job = true;
-  const auto sequel = [this, machine, control] {
-    control->is_with_job = false;
-    if (control != controls_[machine.value]) return;
-    control->backed_up() ? await_room(machine) : report(Event::Kind::writable, machine);
-  };
-  lanes_->offloads().stage({[sender = control.get()] { sender->drain(); }, sequel});
-  return bytes.size();
-}
-
-void TcpNetwork::close_control(wire::MachineId machine) {
-  if (machine.value >= controls_.size()) return;
-  const auto control = std::exchange(controls_[machine.value], nullptr);
-  if (control && control->is_with_job) poller_.ignore(control->socket);
-}
-
 void TcpNetwork::disconnect(wire::MachineId machine) {
-  close_control(machine);
+  if (machine.value < controls_.size()) controls_[machine.value] = {};
   report(Event::Kind::closed, machine);
   acceptor_.cancel_dials(machine);
   std::erase(broken_, machine);
@@ -287,15 +258,12 @@ bool TcpNetwork::can_do_without(const Acceptor::Errand& errand) {
 
 TcpNetwork::Control& TcpNetwork::control_of(wire::MachineId machine) {
   if (machine.value >= controls_.size()) controls_.resize(machine.value + 1);
-  std::shared_ptr<Control>& control = controls_[machine.value];
-  if (!control) control = std::make_shared<Control>();
-  return *control;
+  return controls_[machine.value];
 }
 
 void TcpNetwork::install(wire::MachineId machine, Descriptor socket, std::uint32_t seed,
                          Event::Kind origin) {
   if (origin == Event::Kind::accepted) seed = ~seed;
-  close_control(machine);
   poller_.watch(socket, EPOLLIN, {os::Source::control, machine.value});
   control_of(machine) = {.socket = std::move(socket),
                          .checks = settings_.checksum ? std::make_unique<Checks>(seed) : nullptr};
@@ -359,9 +327,9 @@ bool TcpNetwork::has_equal_settings(const wire::Greeting& greeting) {
 void TcpNetwork::on_control(wire::MachineId machine, std::uint32_t events) {
   Control& control = control_of(machine);
   if (!control.socket) return;
-  if (control.awaits_room) control.drain();
-  if (control.awaits_room && (events & EPOLLOUT) != 0 && !control.backed_up()) {
-    control.awaits_room = false;
+  if (control.backed_up()) control.checks->writer.drain(control.socket);
+  if ((events & EPOLLOUT) != 0 && !control.backed_up() &&
+      std::exchange(control.awaits_room, false)) {
     poller_.watch(control.socket, EPOLLIN, {os::Source::control, machine.value});
     report(Event::Kind::writable, machine);
   }

@@ -118,26 +118,16 @@ class TcpNetwork : public Backend {
     CheckedReader reader;
     bool found_damage = false;  ///< The engine may keep the connection until its next tick.
   };
-  /// A job of the Offloads may keep one for a moment after its connection has been ended.
   struct Control {
     /// How much was taken. A broken connection takes nothing.
     std::size_t send(ByteView bytes) {
       if (checks) return checks->writer.send(socket, bytes);
       return os::send_some(socket, bytes).value_or(0);
     }
-    /// Sends more of what has been taken.
-    void drain() {
-      if (checks) checks->writer.drain(socket);
-      outbox.drop_front(outbox.empty() ? 0 : send(outbox.bytes()));
-    }
-    [[nodiscard]] bool backed_up() const {
-      return !outbox.empty() || (checks && checks->writer.backed_up());
-    }
+    [[nodiscard]] bool backed_up() const { return checks && checks->writer.backed_up(); }
 
     Descriptor socket;
     std::unique_ptr<Checks> checks;  ///< Null unless the connection has checksums.
-    ByteQueue outbox;                ///< What has been taken for a job to send.
-    bool is_with_job = false;        ///< If so, only the job touches the outbox and the writer.
     bool awaits_room = false;
   };
 
@@ -156,9 +146,6 @@ class TcpNetwork : public Backend {
   void free_descriptors(Instant now);
   void give_up_lanes(Instant now);
   Control& control_of(wire::MachineId machine);
-  void close_control(wire::MachineId machine);
-  void await_room(wire::MachineId machine);
-  std::size_t offload(wire::MachineId machine, ByteView bytes);
   void install(wire::MachineId machine, Descriptor socket, std::uint32_t seed, Event::Kind origin);
   void on_greeted(Acceptor::Ended ended);
   void hand_over(const Acceptor::Ended& ended);
@@ -176,7 +163,7 @@ class TcpNetwork : public Backend {
   Knocker knocker_;
   Replies replies_;
   Descriptor spare_;  ///< Given up for a connection that would otherwise find no descriptor.
-  std::vector<std::shared_ptr<Control>> controls_;  ///< By machine. Some are null.
+  std::vector<Control> controls_;           ///< By machine.
   int ticks_without_descriptors_ = 0;       ///< In a row.
   std::optional<Instant> lanes_return_at_;  ///< While they have been given up.
   bool warned_of_settings_ = false;

@@ -126,7 +126,7 @@ def _under_strain(name, pause=f.StopAgentBeforeCopy, **conditions):
     return Plan(name, rounds, machines=3, **conditions)
 
 
-def _lent_cores(name, **conditions):
+def _lent_cores():
     """A rank on every core, so that the faults find agents on cores that ranks have lent them."""
     rounds = [
         [fault(f.KillRank, 0, [1])],
@@ -137,7 +137,7 @@ def _lent_cores(name, **conditions):
         [fault(f.StopAgent, 2, [1])],
         [fault(f.Cut, LASTING, [1])],
     ]
-    return Plan(name, rounds, machines=2, pinned=True, spare_cores=False, appetite=4, **conditions)
+    return Plan("lent-cores", rounds, machines=2, pinned=True, spare_cores=False, appetite=4)
 
 
 def neighbours(_random):
@@ -355,8 +355,7 @@ def full(random):
     return [Plan(f"job-{n}", rounds[n::MIXED_JOBS]) for n in range(MIXED_JOBS)] + [
         _first_contact(),
         _under_strain("full-load", client_options=["--pace", 0, *LARGE_BLOCKS], appetite=5),
-        _lent_cores("lent-cores"),
-        _lent_cores("lent-cores-offloading", settings=OFFLOADING),
+        _lent_cores(),
         _under_strain("offloading", client_options=["--pace", 0], settings=OFFLOADING, appetite=5),
         _under_strain("tight-budgets", settings=TIGHT_BUDGETS),
         _under_strain("other-settings", f.StopAgent, settings=OTHER_SETTINGS),

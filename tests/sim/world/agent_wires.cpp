@@ -66,11 +66,6 @@ void Agent::hand_over(const SocketHandle& socket, const wire::Greeting& greeting
 std::size_t Agent::transmit(wire::MachineId machine, ByteView bytes) {
   const SocketHandle& socket = wires_[machine].control;
   ORRERY_INVARIANT(socket);
-  // Another core still has the last send.
-  if (world_.offloads && world_.random().one_in(3)) {
-    handle_soon([this, machine] { engine_->writable(machine); });
-    return 0;
-  }
   const std::size_t taken = std::min(bytes.size(), world_.network.room(*socket));
   for (ByteView rest = bytes.first(taken); !rest.empty();) {
     const std::size_t most = world_.network.shape.segment_bytes;
