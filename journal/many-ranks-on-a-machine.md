@@ -30,7 +30,7 @@ Each rank then has ten threads of the library, of which eight are couriers that 
 All of this is argued.
 
 - Ranks match their own messages, neighbours use pair rings, and each core has a copy worker. Those grow with the cores, up to eight lanes each way for each other machine.
-- Small messages and accesses that cross the engine don't: it carries about a million a second. Each round also looks at every rank's ring.
+- Small messages and accesses that cross the engine don't: it carries about a million a second. [A later page](offloading-the-engine.md) has what was done about that.
 - The next step is one engine for each group of peer machines, with a ring of commands for each. That keeps one stream and one batch for each machine, but must share the budgets and each rank's ring of reports.
   It gains nothing with the one or two peers that a host of 32 cores can show, so it was not built. Until then, a node can be started as several machines, such as one for each NUMA domain.
 
