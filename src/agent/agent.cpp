@@ -60,14 +60,16 @@ Agent::Agent(Inheritance inheritance)
                       placement_.stand_by();
                     },
                 .control = [this] { control(); }}),
-      polling_threads_(cores_, lenders_, threads_.lock(), poller_, bulk_lanes_.workers(),
-                       {.has_results = [this] { return bulk_lanes_.board().has_events() || offloads_.has_ended(); },
-                        .round = std::bind_front(&Agent::run_on_lent_core, this),
-                        .ring =
-                            [this] {
-                              sessions_.note_lost_events();
-                              os::ring(bulk_lanes_.board().doorbell);
-                            }}) {
+      polling_threads_(
+          cores_, lenders_, threads_.lock(), poller_, bulk_lanes_.workers(),
+          {.has_results =
+               [this] { return bulk_lanes_.board().has_events() || offloads_.has_ended(); },
+           .round = std::bind_front(&Agent::run_on_lent_core, this),
+           .ring =
+               [this] {
+                 sessions_.note_lost_events();
+                 os::ring(bulk_lanes_.board().doorbell);
+               }}) {
   if (!owner_) engine_.expect_clean_up();
   engine_.guard_by(threads_.lock().holder());
   engine_.statistics().agent_process = static_cast<std::uint64_t>(::getpid());
@@ -369,8 +371,8 @@ void Agent::dispatch_lanes() {
 bool Agent::sleep() {
   bulk_lanes_.board().control_asleep = true;
   const bool may_sleep = !engine_.has_more_to_flush() && !has_copies() &&
-                         !offloads_.need_tending() &&
-                         sessions_.prepare_to_sleep() && network_.prepare_to_sleep();
+                         !offloads_.need_tending() && sessions_.prepare_to_sleep() &&
+                         network_.prepare_to_sleep();
   Instant until = sessions_.next_visit(now_, engine_.next_flush() + suspended_);
   if (bulk_lanes_.workers().are_at_work() || bulk_lanes_.watch().has_turns())
     until = std::min(until, bulk_lanes_.watch().next_look());

@@ -32,7 +32,7 @@ class PollingThreads {
   struct RoundEnd {
     Instant next_due;  ///< When another round is needed, though nothing comes.
     bool had_operations = false;
-    bool is_unfinished = false;  ///< Something is left that must not wait for a timer.
+    bool is_unfinished = false;          ///< Something is left that must not wait for a timer.
     bool is_for_control_thread = false;  ///< The engine has been reserved for one.
   };
   struct Duties {

@@ -196,8 +196,8 @@ std::size_t Sessions::take_commands(Session& session) {
     session.commands = reader;
     // The rank may still be writing the lines behind a lone command.
     if (count > 0) {
-      prefetch_bytes({session.channel.commands.at(reader.position() + commands_looked_ahead),
-                      record.size()});
+      prefetch_bytes(
+          {session.channel.commands.at(reader.position() + commands_looked_ahead), record.size()});
     }
     ++count;
     if (!execute(*session.endpoint, record)) end(session);

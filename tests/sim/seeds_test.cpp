@@ -20,7 +20,8 @@ void expect_promises_kept(const TrialPlan& plan) {
       << (plan.flaps ? " --flaps" : "") << (plan.leavers ? " --leavers" : "")
       << (plan.piles ? " --piles" : "") << (plan.addresses ? " --addresses" : "")
       << (plan.pairs ? " --pairs" : "") << (plan.direct ? " --direct" : "")
-      << (plan.suspensions ? " --suspensions" : "") << (plan.cards ? " --cards" : "") << (plan.offloads ? " --offloads" : "");
+      << (plan.suspensions ? " --suspensions" : "") << (plan.cards ? " --cards" : "")
+      << (plan.offloads ? " --offloads" : "");
 }
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};

@@ -246,7 +246,8 @@ void Sender::start(const Outgoing& operation, ByteView copy) {
   const PoolIndex index = operations_.add(operation);
   // A burst takes one new place after another.
   if (index + 1 == operations_.extent())
-    prefetch_ahead_of_writer(reinterpret_cast<const std::byte*>(&operations_[index]), sizeof(Outgoing));
+    prefetch_ahead_of_writer(reinterpret_cast<const std::byte*>(&operations_[index]),
+                             sizeof(Outgoing));
   operations_[index].place = next_place_++;
   by_machine_.add(peer.machine, index);
   endpoint.requests[operation.report.request.value] = {RequestRecord::Place::sender, index};
@@ -296,7 +297,8 @@ BacklogGrace& Sender::grace_of(const Outgoing& message) {
 
 void Sender::send_waiting(Machine& machine, Route& route, Line& line) {
   const PoolIndex index = line.waiting.pop(operations_);
-  if (const Outgoing* next = look_ahead(line.waiting); next != nullptr && next->endpoint != nullptr) {
+  if (const Outgoing* next = look_ahead(line.waiting);
+      next != nullptr && next->endpoint != nullptr) {
     const ByteView payload = bytes_in_hand(*next, {});
     prefetch_bytes(payload.first(std::min(payload.size(), prefetched_bytes)));
   }

@@ -29,7 +29,8 @@ void name_seed_on_crash(const TrialPlan& plan) {
                   plan.leavers ? " --leavers" : "", plan.holdups ? " --holdups" : "",
                   plan.stints ? " --stints" : "", plan.piles ? " --piles" : "",
                   plan.addresses ? " --addresses" : "", plan.pairs ? " --pairs" : "",
-                  plan.direct ? " --direct" : "", plan.suspensions ? " --suspensions" : "", plan.offloads ? " --offloads" : "");
+                  plan.direct ? " --direct" : "", plan.suspensions ? " --suspensions" : "",
+                  plan.offloads ? " --offloads" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();

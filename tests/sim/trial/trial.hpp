@@ -32,7 +32,7 @@ struct TrialPlan {
   bool cards = false;        ///< Gives the machines cards, with the rules of real ones.
   /// In seconds. The faults, and the times between them, grow and shrink with it.
   std::uint64_t error_deadline = TimeLimit::usual_seconds;
-  bool offloads = false;     ///< Whether agents act as if other cores made their remote reads.
+  bool offloads = false;  ///< Whether agents act as if other cores made their remote reads.
   bool verbose = false;
   /// For planting a bug, as in a World.
   std::function<void(std::vector<std::byte>&)> tamper_with_report;

@@ -68,7 +68,8 @@ void Agent::end_holdup(Process& process) {
 /// engine meanwhile, so any event can come while one is in flight.
 void Agent::make_copies() {
   for (engine_->work(); engine_->has_copies(); engine_->work()) {
-    core::CopyBatch& batch = *engine_->begin_copies(world_.offloads ? core::CopyBatch::largest_size : core::CopyBatch::usual_size);
+    core::CopyBatch& batch = *engine_->begin_copies(world_.offloads ? core::CopyBatch::largest_size
+                                                                    : core::CopyBatch::usual_size);
     const bool is_offloaded = world_.offloads && batch.is_of_remote_reads;
     Process& process = process_of(batch.session);
     world_.timeline.require(batches_.emplace(&process, &batch).second,
