@@ -9,6 +9,7 @@
 //
 // With `--on-failure recover`, it also outlives lost ranks and machines, with the same answer. All
 // that takes is `restore`, the `save` in `simulate`, and the loop in `main`. With
+// `--checkpoint-folder`, a later job goes on where this one has stopped. With
 // `--spare-machines`, the same lets it leave a slow machine.
 #include <algorithm>
 #include <cstdio>

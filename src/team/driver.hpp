@@ -35,7 +35,6 @@ struct Attempt {
   std::vector<SharedShard> restored;
   std::vector<Shard> shards;         ///< The bytes of `restored`.
   std::shared_ptr<disk::Crew> crew;  ///< If the job has a checkpoint folder.
-  SharedShard staged;                ///< The one copy of a save that goes only to disk.
   std::uint64_t first_step = 0;
   std::uint64_t last_step = 0;
   std::uint64_t last_tried_step = 0;  ///< Later than `last_step` after a save that has failed.
@@ -137,6 +136,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
   std::shared_ptr<disk::Keeper> keeper_;
   std::shared_ptr<disk::Crew> crew_;         ///< From the start of that view's work until its end.
   std::optional<std::uint64_t> first_step_;  ///< Of that view, once it has been read.
+  SharedShard staged_;  ///< The one copy of a save that goes only to disk. The lock doesn't guard it.
   std::uint64_t saved_step_ = 0;
   std::uint64_t offered_step_ = 0;
   std::uint64_t unwritten_step_ = 0;  ///< A save that the protocol learns of once it is on disk.

@@ -54,6 +54,7 @@ Result<> Driver::join_crew(Attempt& attempt, Lock& lock) {
   }
 
   lock.unlock();
+  staged_.reset();
   auto shards = attempt.crew->resume(keeper_->folder(), has_used_folder_);
   const bool is_hopeless = !shards && shards.error().kind != disk::Trouble::Kind::revoked;
   if (is_hopeless && attempt.crew->leads()) disk::say(shards.error().text);
@@ -93,8 +94,8 @@ Result<> Driver::save_to_disk(Attempt& attempt, Label label, ConstBytes state, L
     const ByteSpan bytes = shard->bytes();
     return state.data() < bytes.data() || state.data() > bytes.data() + bytes.size();
   });
-  if (!attempt.staged) attempt.staged = std::make_shared<StoredShard>();
-  StoredShard& staged = *attempt.staged;
+  if (!staged_) staged_ = std::make_shared<StoredShard>();
+  StoredShard& staged = *staged_;
   if (staged.memory.bytes().size() < state.size()) {
     staged.memory = {};
     auto memory = ShardMemory::of_system(ShardMemory::with_room_to_grow(state.size()));
@@ -112,7 +113,7 @@ Result<> Driver::save_to_disk(Attempt& attempt, Label label, ConstBytes state, L
   keeper_->offer({crew_,
                   label.step,
                   static_cast<std::uint32_t>(view.holders.size()),
-                  {{view.duties[self_.value].slot, attempt.staged}}});
+                  {{view.duties[self_.value].slot, staged_}}});
   attempt.last_step = saved_step_ = unwritten_step_ = label.step;
   if (!member_.wants_pause()) return {};
   member_.pause();

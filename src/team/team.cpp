@@ -34,10 +34,15 @@ TeamPlan with_defaults(TeamPlan plan, const Job& job) {
   if (plan.fewest_slots == 0) plan.fewest_slots = plan.slots;
   if (plan.checkpoint_bytes == 0) {
     const int own = job.machine_of(job.world().rank());
-    // The join has made the arena.
+    // The join has made the arena. A shard that goes only to disk takes none of it.
+    const auto arena = rank::Arena::of_this_process(Operation::join).value()->bytes().size();
     plan.checkpoint_bytes =
         team::default_budget(count_ranks(job, [&](int machine) { return machine == own; }),
-                             rank::Arena::of_this_process(Operation::join).value()->bytes().size());
+                             plan.copies == 0 ? UINT64_MAX : arena);
+    // A state that fits without a folder also fits with one, where the memory can bear that.
+    if (plan.copies > 1 && !team::checkpoint_folder().empty()) {
+      plan.checkpoint_bytes += plan.checkpoint_bytes / 2 / plan.copies;
+    }
   }
   return plan;
 }

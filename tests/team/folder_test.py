@@ -167,6 +167,10 @@ class Resuming(FolderTest):
         job = Job(self, "cells=30000", "budget=80000", "copies=3").ends(1)
         self.assertIn("needs a checkpoint_bytes of 560000", job.text)
 
+    def test_the_allocators_limit_does_not_bound_such_a_state(self):
+        program = ["env", "ORRERY_ALLOCATOR_BYTES=1M", BUILD / "tests/disk_ranks"]
+        self.assertEqual(self.resume("copies=0", "cells=900000", program=program).starts, [0] * 3)
+
     def test_ranks_that_save_different_steps_confirm_none(self):
         job = Job(self, "copies=0", "mislabel=1").ends(1)
         self.assertIn("the ranks gave different steps to one save", job.text)
@@ -217,6 +221,21 @@ class BadFolders(FolderTest):
             self.assertRegex(job.text, f"passing over the checkpoint of step 15: .*{shard}.*{words}")
             harm(self.checkpoint(10) / shard)
             self.refused(f"has no good checkpoint.*{words}")
+
+    def test_a_fresh_start_in_a_used_folder_is_told(self):
+        self.fill()
+        for step in (10, 15):
+            shutil.rmtree(self.checkpoint(step))
+        self.assertIn("starting afresh", self.resume().text)
+
+    def test_a_running_job_never_goes_back_past_a_confirmed_step(self):
+        job = Job(self, "copies=0", options=RECOVER, fault="0 mkdir step-20. hang")
+        victim = job.victim
+        job.until(lambda: job.confirmed == 15)
+        flip(self.checkpoint(15) / "shard-1", -1)
+        os.kill(victim, signal.SIGKILL)
+        self.assertIn("has lost the confirmed step 15", job.ends(1).text)
+        self.assertEqual(job.starts, [0] * 3)
 
     def test_spares_hear_of_an_unusable_folder(self):
         self.folder.touch()

@@ -121,6 +121,17 @@ TEST(Planner, ASlowMachineIsTheLastToFillAGap) {
   EXPECT_EQ(team.replace({}, {})->holders[2].front(), Rank{1});
 }
 
+TEST(Planner, NeedsNoHolderOfACheckpointThatIsOnlyOnDisk) {
+  Promises promises = promises_on({0, 1, 2, 3, 4});
+  const SharedView view = plan(promises, {3, 3, 2, Storage::disk});
+  for (auto& [rank, promise] : promises) promise.ready = {{1, 2}, {40}, 3};
+  const SharedView next = plan_successor(*view, promises, view->shape).value();
+  EXPECT_TRUE(next->starts_from_disk());
+  EXPECT_EQ(next->base.label.step, 40);
+  EXPECT_EQ(plan_successor(*view, promises, {3, 3, 2, Storage::memory_and_disk}).error(),
+            Ending::checkpoint_lost);
+}
+
 /// A team whose processes die at work, and which never gets to a checkpoint.
 class DyingTeam {
  public:

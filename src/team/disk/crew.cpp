@@ -99,8 +99,8 @@ Tried<Shards> Crew::resume(Folder& folder, bool has_used_folder) {
     return trouble(other, "{} has no good checkpoint, and must be emptied to start afresh{}",
                    folder.path().string(), last_damage);
   }
-  if (is_first && claim.found_partial) {
-    say(fmt::format("starting afresh, as no checkpoint in {} was completed",
+  if (is_first && claim.was_used) {
+    say(fmt::format("starting afresh, as {} has no whole checkpoint",
                     folder.path().string()));
   }
   return Shards();

@@ -166,7 +166,7 @@ Tried<Folder::Claim> Folder::claim(bool may_take_over) {
   for (const auto& [earlier, job] : listing->jobs_by_claim) {
     ::unlink(path_of_claim(earlier, job).c_str());
   }
-  return Claim{name, {listing->whole.rbegin(), listing->whole.rend()}, !listing->partial.empty()};
+  return Claim{name, {listing->whole.rbegin(), listing->whole.rend()}, last.claim > 0};
 }
 
 Tried<> Folder::check_shared(Name claim) const {

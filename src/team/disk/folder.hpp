@@ -20,7 +20,7 @@ class Folder {
   struct Claim {
     Name name;                ///< Of its series and number only.
     std::vector<Name> whole;  ///< The checkpoints that it has found, the newest first.
-    bool found_partial = false;
+    bool was_used = false;
   };
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }

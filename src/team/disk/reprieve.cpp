@@ -20,11 +20,13 @@ constinit struct sigaction programs_action {};
 
 void on_signal(int /*number*/);
 
-/// Returns whether the signal was ours.
+/// Returns whether the signal was ours. A handler that then puts ours back, as the one that it had
+/// found, gets the default.
 bool give_back() {
   struct sigaction present {};
   ::sigaction(SIGTERM, nullptr, &present);
-  return present.sa_handler == on_signal && ::sigaction(SIGTERM, &programs_action, nullptr) == 0;
+  const struct sigaction action = std::exchange(programs_action, {});
+  return present.sa_handler == on_signal && ::sigaction(SIGTERM, &action, nullptr) == 0;
 }
 
 void on_signal(int /*number*/) {
