@@ -167,9 +167,12 @@ class Resuming(FolderTest):
         job = Job(self, "cells=30000", "budget=80000", "copies=3").ends(1)
         self.assertIn("needs a checkpoint_bytes of 560000", job.text)
 
-    def test_the_allocators_limit_does_not_bound_such_a_state(self):
+    def test_such_a_state_may_be_larger_than_the_allocators_limit(self):
         program = ["env", "ORRERY_ALLOCATOR_BYTES=1M", BUILD / "tests/disk_ranks"]
-        self.assertEqual(self.resume("copies=0", "cells=900000", program=program).starts, [0] * 3)
+        # One file ends with a whole write of 8 MB, and the other just after that.
+        for step in (0, 5):
+            job = self.resume("copies=0", "cells=4194273", ranks=2, program=program)
+            self.assertEqual(job.starts, [step] * 2)
 
     def test_ranks_that_save_different_steps_confirm_none(self):
         job = Job(self, "copies=0", "mislabel=1").ends(1)

@@ -11,9 +11,9 @@ namespace {
 
 using enum Trouble::Kind;
 
-/// A piece is still in the cache when it is written after its sum, or summed after its read.
-constexpr std::size_t piece_bytes = mebibyte;
-/// The disk is set to work after each such stretch, so that the last sync has little left to do.
+/// A piece is still in the cache when it is copied after its sum, or summed after its read.
+constexpr std::size_t piece_bytes = 256 * kibibyte;
+/// One write is long enough to keep a disk or a server busy.
 constexpr std::size_t stretch_bytes = 8 * mebibyte;
 constexpr std::string_view file_prefix = "shard-";
 
@@ -70,6 +70,9 @@ struct File {
   [[nodiscard]] tl::unexpected<Trouble> foreign() const {
     return trouble(damaged, "{} is a foreign file, of another checkpoint or rank", path);
   }
+  /// For aligned writes. The page cache costs more than all the rest, in time and in memory. A file
+  /// system that can't bypass it refuses, and loses nothing.
+  void bypass_cache(bool bypasses) const { ::fcntl(descriptor.get(), F_SETFL, bypasses ? O_DIRECT : 0); }
   /// Nobody will read these pages, which would crowd out the program's.
   void uncache() const { ::posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
@@ -84,18 +87,22 @@ Tried<> write_shard(const std::filesystem::path& folder, const Stamp& stamp, Slo
   const File file(folder, index, O_WRONLY | O_CREAT | O_EXCL);
   if (!file.descriptor) return refusal("create", file.path);
   Header header{.stamp = stamp, .index = index, .length = bytes.size()};
-  for (std::size_t end = sizeof(header); !bytes.empty();) {
+  const auto buffer = ShardMemory::of_system(stretch_bytes);
+  if (!buffer) return refusal("find the memory for", file.path, ENOMEM);
+  for (std::size_t offset = 0, filled = sizeof(header); !bytes.empty(); offset += std::exchange(filled, 0)) {
     if (abandon) return trouble(revoked, "");
-    const ByteView piece = bytes.first(std::min(bytes.size(), piece_bytes - end % piece_bytes));
-    header.data_sum = checksum(piece, header.data_sum);
-    if (auto written = file.move("write", ::pwrite, piece, end); !written) return written;
-    bytes = bytes.subspan(piece.size());
-    end += piece.size();
-    if (end % stretch_bytes == 0) {
-      ::sync_file_range(file.descriptor.get(), end - stretch_bytes, stretch_bytes,
-                        SYNC_FILE_RANGE_WRITE);
+    while (filled < stretch_bytes && !bytes.empty()) {
+      const ByteView piece = bytes.first(std::min({bytes.size(), piece_bytes, stretch_bytes - filled}));
+      header.data_sum = checksum(piece, header.data_sum);
+      copy_bytes(&buffer->bytes()[filled], piece);
+      filled += piece.size();
+      bytes = bytes.subspan(piece.size());
     }
+    file.bypass_cache(filled == stretch_bytes);
+    auto written = file.move("write", ::pwrite, buffer->bytes().first(filled), offset);
+    if (!written) return written;
   }
+  file.bypass_cache(false);
   header.own_sum = header.sum();
   if (auto written = file.move("write", ::pwrite, bytes_of(header), 0); !written) return written;
   if (::fsync(file.descriptor.get()) != 0) return refusal("sync", file.path);

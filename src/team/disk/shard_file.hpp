@@ -30,7 +30,7 @@ struct Stamp {
   friend bool operator==(const Stamp&, const Stamp&) = default;
 };
 
-/// A file is abandoned within a megabyte of when this is set.
+/// A file is abandoned within a few megabytes of when this is set.
 using Abandon = const std::atomic<bool>&;
 
 /// Succeeds once the file is synced. Its entry in the folder is not yet.
