@@ -166,7 +166,8 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
     progress_.wait_for(lock, 1s);
   }
   if (!is_current(view)) return revoked(view);
-  if (std::exchange(unwritten_step_, 0) != 0 && !label.last) {
+  if (std::exchange(unwritten_step_, 0) != 0) {
+    attempt.last_tried_step = attempt.last_step = *attempt.confirmed_step;
     host_.trouble = crew_->failure;
     return error(Operation::group, Cause::system, crew_->failure);
   }
@@ -268,9 +269,7 @@ Result<> Driver::reach(Attempt& attempt, Agreement& agreement) {
 }
 
 Result<> Driver::finish(Attempt& attempt) {
-  if (Lock lock(mutex_); storage_ == Storage::memory_and_disk) {
-    await_disk(*attempt.view, Clock::now() + patience_, lock);
-  }
+  if (keeper_) await_last_write(attempt);
   const Result<> saved = save(attempt, {attempt.last_step, true}, {});
   Lock lock(mutex_);
   // After a revocation, the next view tells whether all had finished before it.

@@ -108,6 +108,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
   void tend_disk();
   /// Waits until the last save is on disk, or can't get there.
   void await_disk(const View& view, Instant deadline, Lock& lock);
+  void await_last_write(Attempt& attempt);
   void hurry_disk();
   [[nodiscard]] bool is_done_with(std::uint64_t step) const;
   /// For each save, and each second that it waits.
@@ -136,7 +137,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
   std::shared_ptr<disk::Keeper> keeper_;
   std::shared_ptr<disk::Crew> crew_;         ///< From the start of that view's work until its end.
   std::optional<std::uint64_t> first_step_;  ///< Of that view, once it has been read.
-  SharedShard staged_;  ///< The one copy of a save that goes only to disk. The lock doesn't guard it.
+  SharedShard
+      staged_;  ///< The one copy of a save that goes only to disk. The lock doesn't guard it.
   std::uint64_t saved_step_ = 0;
   std::uint64_t offered_step_ = 0;
   std::uint64_t unwritten_step_ = 0;  ///< A save that the protocol learns of once it is on disk.

@@ -11,6 +11,9 @@ namespace orrery::team {
 
 using rank::error;
 
+/// A job that is being stopped starts no process again, so its team may never have another view.
+constexpr Duration longest_recovery = 3s;
+
 std::string checkpoint_folder() {
   const char* path = std::getenv(wire::team_folder_variable);
   return path != nullptr ? path : "";
@@ -19,8 +22,8 @@ std::string checkpoint_folder() {
 Result<> Driver::start_keeper() {
   const Lock lock(mutex_);
   const auto own = std::bit_cast<wire::EndpointAddress>(host_.job().address());
-  keeper_ =
-      std::make_shared<disk::Keeper>(checkpoint_folder(), own.agent.job, [this] { doze_.rouse(); });
+  keeper_ = std::make_shared<disk::Keeper>(checkpoint_folder(), own.agent.job, patience_,
+                                           [this] { doze_.rouse(); });
   const char* given = std::getenv(wire::team_grace_variable);
   const Duration grace = (given != nullptr ? std::atol(given) : 0) * 1ms;
   const auto started = keeper_->start().and_then([&] {
@@ -34,8 +37,13 @@ Result<> Driver::start_keeper() {
 Result<> Driver::join_crew(Attempt& attempt, Lock& lock) {
   const View& view = *attempt.view;
   if (view.shape.storage != storage_) {
-    return error(Operation::join, Cause::bad_setting,
-                 "the team's processes differ in --checkpoint-folder, or in having copies");
+    const std::string why =
+        "the team's processes differ in --checkpoint-folder, or in having copies";
+    // Later it is the fault of a machine that has rejoined, which the others can do without.
+    if (view.number > 1) return error(Operation::join, Cause::bad_setting, why);
+    host_.trouble = why;
+    member_.give_up_folder();
+    return revoked(view);
   }
   auto group = attempt.endpoint->group().with_context(wire::team_disk_context);
   if (!group) return revoked(view);
@@ -55,7 +63,7 @@ Result<> Driver::join_crew(Attempt& attempt, Lock& lock) {
 
   lock.unlock();
   staged_.reset();
-  auto shards = attempt.crew->resume(keeper_->folder(), has_used_folder_);
+  auto shards = keeper_->resume(attempt.crew, has_used_folder_);
   const bool is_hopeless = !shards && shards.error().kind != disk::Trouble::Kind::revoked;
   if (is_hopeless && attempt.crew->leads()) disk::say(shards.error().text);
   lock.lock();
@@ -151,7 +159,7 @@ void Driver::watch_disk(Lock& lock) {
   if (!crew) return;
   lock.unlock();
   reprieve_.take_signal();
-  keeper_->note_delay(*crew, patience_);
+  keeper_->note_delay(*crew);
   lock.lock();
 }
 
@@ -173,21 +181,51 @@ void Driver::await_disk(const View& view, Instant deadline, Lock& lock) {
                        [&] { return !is_current(view) || is_done_with(saved_step_); });
 }
 
+void Driver::await_last_write(Attempt& attempt) {
+  Lock lock(mutex_);
+  await_disk(*attempt.view, Clock::now() + patience_, lock);
+  if (!is_current(*attempt.view)) return;
+  // With no copies, the work then ends at the step that is confirmed.
+  const std::uint64_t saved = attempt.last_step;
+  if (is_writing() && crew_->safe_step < saved) {
+    unwritten_step_ = 0;
+    attempt.last_tried_step = attempt.last_step = *attempt.confirmed_step;
+  }
+  lock.unlock();
+  if (attempt.crew->leads()) keeper_->note_unwritten(saved, attempt.crew->safe_step);
+}
+
 /// Any process that goes may revoke the generation that writes. So one with no slot waits for the
 /// first that has, which goes only when there is nothing left to write.
 void Driver::make_use_of_grace(Duration grace, bool is_handled) {
+  constexpr Duration interval = 50ms;
   Lock lock(mutex_);
-  const Instant now = Clock::now();
-  grace_ends_at_ = now + grace;
+  Instant worked_at = Clock::now();
+  grace_ends_at_ = worked_at + grace;
+  // The launcher's SIGKILL would come before the last word.
+  const Instant deadline = worked_at + (is_handled ? grace / 2 : grace - 2 * interval);
   hurry_disk();
   const std::uint64_t losses = host_.lost_participants;
-  const std::uint64_t saved = crew_ ? saved_step_ : member_.checkpoints().confirmed().label.step;
-  progress_.wait_until(lock, now + (is_handled ? grace / 2 : grace), [&] {
-    // A save that a revocation has overtaken may never be confirmed.
-    const std::uint64_t step = crew_ ? std::min(saved, saved_step_) : saved;
-    return has_ended() || member_.view()->number == 0 || host_.lost_participants > losses ||
-           is_done_with(step) || (member_.has_slot() && step <= safe_step_);
-  });
+  const auto wanted_step = [this, first = crew_, step = saved_step_] {
+    const Checkpoints& checkpoints = member_.checkpoints();
+    if (crew_ && crew_ == first) return step;
+    return (checkpoints.frozen() ? checkpoints.confirmed() : member_.view()->base).label.step;
+  };
+  const auto safe_step = [&] { return crew_ ? crew_->safe_step.load() : safe_step_; };
+  const auto is_over = [&] {
+    if (!member_.revoked()) worked_at = Clock::now();
+    return has_ended() || host_.lost_participants > losses || is_done_with(wanted_step()) ||
+           (member_.has_slot() && wanted_step() <= safe_step()) ||
+           (member_.view()->number == 0 && !host_.job().restarted()) ||
+           Clock::now() >= std::min(deadline, worked_at + longest_recovery);
+  };
+  while (!is_over()) progress_.wait_for(lock, interval);
+  const bool leads = member_.has_slot() && member_.view()->duties[self_.value].slot == 0;
+  const std::uint64_t step = std::min(wanted_step(), member_.checkpoints().confirmed().label.step);
+  const std::uint64_t safe = safe_step();
+  const bool can_tell = leads && storage_ != Storage::disk && has_used_folder_;
+  lock.unlock();
+  if (can_tell) rank::found_memory_for([&] { keeper_->note_unwritten(step, safe); });
 }
 
 std::optional<std::uint64_t> Driver::start_of_view() const {

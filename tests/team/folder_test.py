@@ -240,6 +240,20 @@ class BadFolders(FolderTest):
         self.assertIn("has lost the confirmed step 15", job.ends(1).text)
         self.assertEqual(job.starts, [0] * 3)
 
+    def test_a_job_outlasts_a_purge(self):
+        job = Job(self).goes_on()
+        next(self.folder.glob("*-job-*")).unlink()
+        job.goes_on().goes_on()
+        self.folder.rename(self.scratch / "purged")
+        job.goes_on().goes_on().finish()
+        self.assertEqual(self.resume().starts[0], job.numbers(r"confirmed step (\d+)")[-1] + 5)
+
+    def test_machines_that_differ_in_the_option(self):
+        script = '[ $ORRERY_RANK = 0 ] && ORRERY_TEAM_FOLDER=; exec "$@"'
+        program = ["sh", "-c", script, "sh", BUILD / "tests/disk_ranks"]
+        job = Job(self, program=program, options=RECOVER).ends(1)
+        self.assertIn("differ in --checkpoint-folder", job.text)
+
     def test_spares_hear_of_an_unusable_folder(self):
         self.folder.touch()
         options = [*RECOVER, "--spare-machines", "3"]
@@ -296,7 +310,18 @@ class BadDisks(FolderTest):
         self.assertEqual(job.goes_on().finish().starts, [0] * 3)
 
     def test_a_hung_disk_lets_the_job_end(self):
-        Job(self, "patience=2", "last=10", fault="0 mkdir step- hang").ends()
+        for plan in self.each(PLANS):
+            job = Job(self, "patience=2", "last=5", plan, fault="0 mkdir step- hang").ends()
+            self.assertIn("step 5 has not reached", job.text)
+
+    def test_a_disk_that_hangs_at_the_start_is_told(self):
+        job = Job(self, "patience=2", fault="0 fsync folder$ hang")
+        job.until(lambda: "has been on its way" in job.text).mend()
+        job.goes_on().finish()
+
+    def test_with_no_copies_a_last_save_that_fails_finishes_nothing(self):
+        job = Job(self, "copies=0", "last=10", fault="1 fsync step-10. fail").ends(1)
+        self.assertIn("step 10 is not on disk", job.text)
 
     def test_with_no_copies_only_the_disk_confirms(self):
         job = Job(self, "copies=0", fault="0 rename step-15. hang")
@@ -316,9 +341,9 @@ class BadDisks(FolderTest):
             job.mend()
             self.assertIn("reach the disk again", job.finish().text)
 
-    def on_small_disk(self, checkpoints, plan):
+    def on_small_disk(self, checkpoints, plan, first="true"):
         """Each checkpoint takes 300 pages."""
-        script = f'mount -t tmpfs -o size={int(checkpoints * 1200)}k none "$0" && "$@"'
+        script = f'mount -t tmpfs -o size={int(checkpoints * 1200)}k none "$0" && {first} && "$@"'
         script += '; status=$?; cp -r "$0/folder" "$0.copy"; exit $status'
         wrapper = ["unshare", "-rm", "sh", "-c", script, self.folder.parent]
         if subprocess.run([*wrapper[:2], "true"], check=False).returncode != 0:
@@ -331,6 +356,13 @@ class BadDisks(FolderTest):
         for plan in self.each(PLANS):
             self.assertNotIn("orrery:", self.on_small_disk(2.5, plan).ends().text)
             self.assertEqual(self.resume("cells=153000").starts[0], 40)
+
+    def test_a_damaged_checkpoint_makes_way(self):
+        self.fill("cells=153000")
+        flip(self.checkpoint(15) / "shard-1", -1)
+        first = f'cp -r {self.folder} "$0"'
+        self.renew()
+        self.assertNotIn("not on disk", self.on_small_disk(2.5, "copies=0", first).ends().text)
 
     def test_a_full_disk_keeps_the_last_good_one(self):
         for plan in self.each(PLANS):
@@ -361,6 +393,18 @@ class Signals(FolderTest):
 
     def test_before_the_programs_own_handler(self):
         self.terminate("handle_term=1")
+
+    def test_a_save_after_the_programs_handler_is_written_too(self):
+        options = ["--grace", "100"]
+        job = Job(self, "save_at_term=1", ranks=1, options=options, fault="0 fsync shard- slow")
+        job.goes_on().process.terminate()
+        self.assertEqual(job.ends(143).numbers(r"after saving step (\d+)"), self.resume(ranks=1).starts)
+
+    def test_a_job_that_can_write_no_more_does_not_wait_for_the_grace(self):
+        job = Job(self, options=["--grace", "100"], fault="1 fsync shard- hang")
+        job.until(lambda: job.confirmed > 0)
+        os.kill(job.victim, signal.SIGKILL)
+        self.assertIn("has not reached", job.ends(137).text)
 
     def test_a_hung_disk_puts_it_off_only_for_the_grace(self):
         options = [*RECOVER, "--grace", "0.5"]
@@ -418,6 +462,17 @@ class StaleWriters(FolderTest):
             self.assertNotIn("is not on disk", job.goes_on().finish().text)
             self.assertEqual(self.resume(folder=job.folder).starts[0], job.confirmed + 5)
 
+    def test_a_leader_that_commits_late_calls_nothing_safe(self):
+        options = [*RECOVER, "--spare-machines", "2"]
+        job = Job(self, "copies=0", options=options, fault="0 rename step-15. hang")
+        self.assertTrue(job.victim)
+        (mark,) = self.folder.glob("*-job-*")
+        mark.rename(mark.with_name(mark.name.replace("-1-job", "-2-job")))
+        job.mend()
+        before = job.goes_on().finish().text.partition("taken over by another generation")
+        self.assertTrue(before[1])
+        self.assertNotIn("step 15 is on disk", before[0])
+
     def test_a_job_goes_on_after_its_lock_has_lapsed(self):
         for stage in self.each(["0 mkdir step-15.", "0 rename step-15.", "0 rename step-5$"]):
             old = Job(self, "copies=0", fault=f"{stage} hang")
@@ -427,6 +482,7 @@ class StaleWriters(FolderTest):
             old.mend()
             self.assertIn("taken over by another job", old.ends(1).text)
             self.assertGreaterEqual(new.starts[0], 10)
+            self.assertTrue(self.checkpoint(45))
             self.assertEqual(self.resume().starts[0], 50)
 
 

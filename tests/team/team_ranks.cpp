@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <filesystem>
 #include <map>
@@ -22,6 +23,7 @@ constexpr std::uint64_t steps_between_saves = 5;
 std::map<std::string, std::string> arguments;
 std::uint64_t last_agreed = 0;
 std::uint64_t last_begun = 0;  ///< The step.
+std::atomic<bool> is_warned = false;
 
 int number(const std::string& name, int otherwise = 0) {
   return arguments.contains(name) ? std::stoi(arguments[name]) : otherwise;
@@ -170,9 +172,14 @@ Result<> attempt(Generation& generation) {
     const bool overflows = arguments.contains("overflow") && generation.step() == 0 && step == 20;
     const Cells too_many(overflows ? number("budget") : 0);
     const std::uint64_t label = step + (arguments.contains("mislabel") ? group.rank().value : 0);
+    const bool has_been_warned = is_warned;
     auto saved =
         generation.save(label, std::span<const std::uint64_t>(overflows ? too_many : cells));
     if (!saved) return saved;
+    if (has_been_warned) {
+      say("rank {} exits after saving step {}", rank_in_job(), step);
+      ::_exit(0);
+    }
     if (step == 4 * steps_between_saves) trap("die_while_saving");
     if (group.rank().value == 0) {
       say("generation {} has confirmed step {}", generation.number(), generation.confirmed());
@@ -204,6 +211,7 @@ int main(int count, char** words) {
     return 2;
   }
   if (arguments.contains("handle_term")) std::signal(SIGTERM, [](int) { ::_exit(0); });
+  if (arguments.contains("save_at_term")) std::signal(SIGTERM, [](int) { is_warned = true; });
   while (true) {
     auto generation = team->next();
     if (!generation) {

@@ -72,6 +72,7 @@ Tried<Shards> Crew::resume(Folder& folder, bool has_used_folder) {
     return share(folder.check_shared(name).and_then([&] { return folder.hold(); }));
   });
   if (!held) return tl::unexpected(held.error());
+  last_name = *claimed;
 
   std::erase_if(claim.whole, [&](Name name) { return name.step < least_step; });
   std::string last_damage;
@@ -83,8 +84,8 @@ Tried<Shards> Crew::resume(Folder& folder, bool has_used_folder) {
     auto shards = read(folder, *name);
     if (shards) safe_step = name->step;
     if (shards && leads() && (is_first || tries > 0)) {
-      say(fmt::format("resuming from step {}, in {}", name->step,
-                      folder.path_of(*name, true).string()));
+      for (const Name bad : std::span(claim.whole).first(tries)) folder.set_aside(bad);
+      say(fmt::format("resuming from step {}, in {}", name->step, folder.path_of(*name).string()));
     }
     if (shards || shards.error().kind != damaged) return shards;
     last_damage = ": " + shards.error().text;
@@ -100,20 +101,22 @@ Tried<Shards> Crew::resume(Folder& folder, bool has_used_folder) {
                    folder.path().string(), last_damage);
   }
   if (is_first && claim.was_used) {
-    say(fmt::format("starting afresh, as {} has no whole checkpoint",
-                    folder.path().string()));
+    say(fmt::format("starting afresh, as {} has no whole checkpoint", folder.path().string()));
   }
   return Shards();
 }
 
 Tried<Shards> Crew::read(const Folder& folder, Name name) {
-  const std::filesystem::path path = folder.path_of(name, true);
+  const std::filesystem::path path = folder.path_of(name);
   const auto stamp = from_leader<Stamp>([&] {
     return read_stamp(path, name).and_then([&](Stamp found) -> Tried<Stamp> {
       if (found.job == folder.job() || found.program == own_program()) return found;
       found.program.back() = '\0';
-      return trouble(other, "{} was saved by a program named '{}', and this is '{}'", path.string(),
-                     found.program.data(), own_program().data());
+      return trouble(
+          other,
+          "{} was saved by a program named '{}', and this is '{}'; start it through a link "
+          "of that name if it is the same, and otherwise give it another folder",
+          path.string(), found.program.data(), own_program().data());
     });
   });
   if (!stamp) return tl::unexpected(stamp.error());
@@ -132,18 +135,23 @@ Tried<Shards> Crew::read(const Folder& folder, Name name) {
 Tried<> Crew::write(Folder& folder, std::uint64_t step, std::uint32_t shard_count,
                     const Shards& shards) {
   const auto stamp = from_leader<Stamp>([&] {
-    return folder.begin(view_->number, step, safe_step, keeps_older).map([&](Name name) {
-      return Stamp{last_name = name, folder.job(), shard_count, own_program()};
-    });
+    // With no copies, a later generation may have started from before this step.
+    const std::uint64_t claim = view_->shape.storage == Storage::disk ? last_name.claim : 0;
+    return folder.begin({0, claim, view_->number, step}, safe_step, keeps_older)
+        .map([&](Name name) {
+          return Stamp{last_name = name, folder.job(), shard_count, own_program()};
+        });
   });
   if (!stamp) return tl::unexpected(stamp.error());
   Tried<> own = folder.hold();
   for (const auto& [index, shard] : shards) {
     if (!own) break;
-    own = write_shard(folder.path_of(stamp->name, false), *stamp, index, shard->bytes(),
+    own = write_shard(folder.path_of(stamp->name, partial_suffix), *stamp, index, shard->bytes(),
                       is_dismissed);
   }
-  return share(own).and_then([&] { return share(leads() ? folder.commit(*stamp) : Tried<>()); });
+  // Slot 0 learns it first, whoever goes as soon as it has heard.
+  const auto commit = [&] { return folder.commit(*stamp).map([&] { safe_step = step; }); };
+  return share(own).and_then([&] { return share(leads() ? commit() : Tried<>()); });
 }
 
 }  // namespace orrery::team::disk

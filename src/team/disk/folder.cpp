@@ -51,6 +51,8 @@ std::vector<fs::directory_entry> shard_files_in(const fs::path& path) {
 
 /// Whatever else somebody has put there stays, and so does the folder then.
 void remove_checkpoint(const fs::path& path) {
+  // A link stands for files that somebody keeps elsewhere.
+  if (std::error_code ignored; fs::is_symlink(path, ignored)) return (void)::unlink(path.c_str());
   for (const fs::directory_entry& file : shard_files_in(path)) ::unlink(file.path().c_str());
   ::rmdir(path.c_str());
 }
@@ -67,11 +69,12 @@ struct Folder::Listing {
   std::map<Name, std::uint64_t> jobs_by_claim;
   std::set<Name> whole;
   std::set<Name> partial;
+  std::set<Name> damaged;
 };
 
-fs::path Folder::path_of(Name name, bool is_whole) const {
+fs::path Folder::path_of(Name name, std::string_view suffix) const {
   return path_ / fmt::format("orrery-{:08x}-{}-{}-step-{}{}", name.series, name.claim,
-                             name.generation, name.step, is_whole ? "" : ".partial");
+                             name.generation, name.step, suffix);
 }
 
 fs::path Folder::path_of_claim(Name claim, std::uint64_t job) const {
@@ -92,8 +95,9 @@ Tried<Folder::Listing> Folder::list() const {
       std::sscanf(text.c_str(), "orrery-%*x-%*u-job-%" SCNx64, &job);
       // NOLINTEND(cert-err34-c)
       if (entry.path() == path_of_claim(name, job)) listing.jobs_by_claim[name] = job;
-      if (entry.path() == path_of(name, true)) listing.whole.insert(name);
-      if (entry.path() == path_of(name, false)) listing.partial.insert(name);
+      if (entry.path() == path_of(name)) listing.whole.insert(name);
+      if (entry.path() == path_of(name, partial_suffix)) listing.partial.insert(name);
+      if (entry.path() == path_of(name, damaged_suffix)) listing.damaged.insert(name);
     }
     return listing;
   });
@@ -112,6 +116,7 @@ Tried<> Folder::hold() {
 
 /// Of two jobs that come at once, at least one sees the other's lock, and steps back for a while.
 Tried<> Folder::await_other_jobs() {
+  if (const std::lock_guard guard(mutex_); lock_) lock_ = {};  // Its file may have been removed.
   for (const Instant deadline = Clock::now() + wait_for_other_jobs; Clock::now() < deadline;) {
     if (auto held = hold(); !held) return held;
     const std::lock_guard guard(mutex_);
@@ -131,16 +136,24 @@ Tried<> Folder::await_other_jobs() {
                  path_.string());
 }
 
-Tried<Name> Folder::own_claim() const {
+Tried<Name> Folder::own_claim(std::uint64_t number) const {
   return list().and_then([&](const Listing& listing) -> Tried<Name> {
-    const auto& claims = listing.jobs_by_claim;
-    if (!claims.empty() && claims.rbegin()->second == job_) return claims.rbegin()->first;
-    return trouble(other, "{} has been emptied, or taken over by another job", path_.string());
+    if (listing.jobs_by_claim.empty()) return trouble(other, "{} has been emptied", path_.string());
+    const auto [claim, job] = *listing.jobs_by_claim.rbegin();
+    if (job == job_ && (number == 0 || number == claim.claim)) return claim;
+    return trouble(other, "{} has been taken over by another {}", path_.string(),
+                   job == job_ ? "generation" : "job");
   });
 }
 
+/// As after a purge of old files, or after somebody has removed the folder.
+bool Folder::is_unclaimed() const {
+  const auto listing = list();
+  return listing ? listing->jobs_by_claim.empty() : listing.error().kind == damaged;
+}
+
 Tried<Folder::Claim> Folder::claim(bool may_take_over) {
-  const auto is_free = may_take_over
+  const auto is_free = may_take_over || is_unclaimed()
                            ? create_durably(path_).and_then([&] { return await_other_jobs(); })
                            : own_claim().map([](Name /*claim*/) {});
   const auto listing = is_free.and_then([&] { return list(); });
@@ -161,12 +174,15 @@ Tried<Folder::Claim> Folder::claim(bool may_take_over) {
   if (!Descriptor(::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666))) {
     return refusal("create", mark);
   }
-  // This also syncs the name of a checkpoint whose writer was killed just before it could.
-  if (auto synced = sync_folder(path_); !synced) return tl::unexpected(synced.error());
+  // Whoever commits from now on sees the mark, and whatever came before is in this listing. Its
+  // name is synced here too, as its writer may have been killed just before it could do that.
+  const auto found = list();
+  const auto synced = found.and_then([&](const Listing& /*found*/) { return sync_folder(path_); });
+  if (!synced) return tl::unexpected(synced.error());
   for (const auto& [earlier, job] : listing->jobs_by_claim) {
     ::unlink(path_of_claim(earlier, job).c_str());
   }
-  return Claim{name, {listing->whole.rbegin(), listing->whole.rend()}, last.claim > 0};
+  return Claim{name, {found->whole.rbegin(), found->whole.rend()}, last.claim > 0};
 }
 
 Tried<> Folder::check_shared(Name claim) const {
@@ -175,47 +191,53 @@ Tried<> Folder::check_shared(Name claim) const {
                  path_.string());
 }
 
-Tried<Name> Folder::begin(std::uint64_t generation, std::uint64_t step, std::uint64_t safe_step,
-                          bool keeps_older) {
-  return own_claim().and_then([&](Name claim) -> Tried<Name> {
-    const Name name{claim.series, claim.claim, generation, step};
+Tried<Name> Folder::begin(Name name, std::uint64_t safe_step, bool keeps_older) {
+  auto own = own_claim(name.claim);
+  if (!own && is_unclaimed()) own = claim(true).map(&Claim::name);
+  return own.and_then([&](Name latest) -> Tried<Name> {
+    name = {latest.series, latest.claim, name.generation, name.step};
     prune(name, safe_step, keeps_older);
-    const fs::path path = path_of(name, false);
+    const fs::path path = path_of(name, partial_suffix);
     if (::mkdir(path.c_str(), 0777) != 0 && errno != EEXIST) return refusal("create", path);
     return name;
   });
 }
 
 Tried<> Folder::commit(const Stamp& stamp) {
-  const fs::path partial = path_of(stamp.name, false);
-  const fs::path whole = path_of(stamp.name, true);
-  return own_claim()
-      .and_then([&](Name /*claim*/) { return sync_folder(partial); })
-      .and_then([&]() -> Tried<> {
-        if (::rename(partial.c_str(), whole.c_str()) != 0) return refusal("rename", partial);
-        auto synced = sync_folder(path_);
-        if (synced && shard_files_in(whole).size() < stamp.shard_count) {
-          synced = trouble(other, "files of {} have been removed", partial.string());
-        }
-        if (!synced) ::rename(whole.c_str(), partial.c_str());
-        return synced;
-      });
+  const fs::path partial = path_of(stamp.name, partial_suffix);
+  const fs::path whole = path_of(stamp.name);
+  if (auto synced = sync_folder(partial); !synced) return synced;
+  if (::rename(partial.c_str(), whole.c_str()) != 0) return refusal("rename", partial);
+  // A successor may be reading it by now, so it stays, but doesn't count.
+  if (const auto own = own_claim(stamp.name.claim); !own) return tl::unexpected(own.error());
+  auto synced = sync_folder(path_);
+  if (synced && shard_files_in(whole).size() < stamp.shard_count) {
+    synced = trouble(other, "files of {} have been removed", partial.string());
+  }
+  if (!synced) ::rename(whole.c_str(), partial.c_str());
+  return synced;
+}
+
+void Folder::set_aside(Name name) const {
+  ::rename(path_of(name).c_str(), path_of(name, damaged_suffix).c_str());
 }
 
 void Folder::prune(Name name, std::uint64_t safe_step, bool keeps_older) const {
   Listing listing = list().value_or(Listing());
+  const auto is_earlier = [&](Name old) { return old.series == name.series && old <= name; };
+  for (const Name old : listing.damaged) {
+    if (is_earlier(old) && (!keeps_older || safe_step == name.step)) {
+      remove_checkpoint(path_of(old, damaged_suffix));
+    }
+  }
   for (auto old = listing.whole.rbegin(); old != listing.whole.rend(); ++old) {
-    if (old->series != name.series || *old >= name || old->step >= safe_step) continue;
+    if (!is_earlier(*old) || old->step >= safe_step) continue;
     if (std::exchange(keeps_older, false)) continue;
-    if (::rename(path_of(*old, true).c_str(), path_of(*old, false).c_str()) != 0) continue;
+    if (::rename(path_of(*old).c_str(), path_of(*old, partial_suffix).c_str()) != 0) continue;
     listing.partial.insert(*old);
   }
   for (const Name old : listing.partial) {
-    const fs::path path = path_of(old, false);
-    std::error_code ignored;
-    if (old.series != name.series || old > name) continue;
-    // A link stands for files that somebody keeps elsewhere.
-    fs::is_symlink(path, ignored) ? (void)::unlink(path.c_str()) : remove_checkpoint(path);
+    if (is_earlier(old)) remove_checkpoint(path_of(old, partial_suffix));
   }
 }
 

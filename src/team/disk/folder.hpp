@@ -13,6 +13,9 @@
 
 namespace orrery::team::disk {
 
+inline constexpr std::string_view partial_suffix = ".partial";
+inline constexpr std::string_view damaged_suffix = ".damaged";
+
 class Folder {
  public:
   Folder(std::filesystem::path path, std::uint64_t job) : path_(std::move(path)), job_(job) {}
@@ -25,15 +28,18 @@ class Folder {
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] std::uint64_t job() const { return job_; }
-  [[nodiscard]] std::filesystem::path path_of(Name name, bool is_whole) const;
+  [[nodiscard]] std::filesystem::path path_of(Name name, std::string_view suffix = "") const;
 
   // Slot 0 calls these for its generation.
   /// Only a team that has not used the folder yet `may_take_over` from another job.
   Tried<Claim> claim(bool may_take_over);
-  /// Makes a place for a checkpoint, and room. `safe_step` is that of a good one, or 0.
-  Tried<Name> begin(std::uint64_t generation, std::uint64_t step, std::uint64_t safe_step,
-                    bool keeps_older);
+  /// Makes a place for a checkpoint, and room. The name's claim must be the latest, and 0 stands
+  /// for whichever that is. `safe_step` is that of a good checkpoint, or 0.
+  Tried<Name> begin(Name name, std::uint64_t safe_step, bool keeps_older);
+  /// If it succeeds, whoever claims the folder next finds the checkpoint.
   Tried<> commit(const Stamp& stamp);
+  /// A damaged checkpoint stays until a later one is whole, or needs the room.
+  void set_aside(Name name) const;
   /// Removes what is partial up to that name, and the earlier checkpoints from before `safe_step`,
   /// but for the newest of those if it `keeps_older`. What it can't remove is tried next time.
   void prune(Name name, std::uint64_t safe_step, bool keeps_older) const;
@@ -47,7 +53,8 @@ class Folder {
  private:
   struct Listing;
   [[nodiscard]] Tried<Listing> list() const;
-  [[nodiscard]] Tried<Name> own_claim() const;
+  [[nodiscard]] Tried<Name> own_claim(std::uint64_t number = 0) const;
+  [[nodiscard]] bool is_unclaimed() const;
   [[nodiscard]] std::filesystem::path path_of_claim(Name claim, std::uint64_t job) const;
   Tried<> await_other_jobs();
 

@@ -33,6 +33,7 @@ void Keeper::stop() {
   Lock lock(mutex_);
   stopping_ = true;
   offer_ = {};
+  resuming_.reset();
   changed_.notify_all();
   if (changed_.wait_for(lock, wait_for_thread, [&] { return !self_; })) thread_.join();
   on_news_ = nullptr;
@@ -41,6 +42,7 @@ void Keeper::stop() {
 void Keeper::offer(Offer offer) {
   const Lock lock(mutex_);
   is_due_ = true;
+  resuming_.reset();
   offer_ = std::move(offer);
   changed_.notify_all();
 }
@@ -51,19 +53,41 @@ void Keeper::hurry() {
   changed_.notify_all();
 }
 
-void Keeper::note_delay(const Crew& crew, Duration patience) {
-  const Instant began_at = turn_began_at_;
-  const Instant now = Clock::now();
-  if (!crew.leads() || began_at > now || (now - began_at) / (1L << delays_noted_) < patience)
-    return;
+Tried<Shards> Keeper::resume(const std::shared_ptr<Crew>& crew, bool has_used_folder) {
+  Lock lock(mutex_);
+  resuming_ = crew;
+  turn_began_at_ = Clock::now();
+  changed_.notify_all();
+  lock.unlock();
+  auto shards = crew->resume(folder_, has_used_folder);
+  lock.lock();
+  resuming_.reset();
+  turn_began_at_ = Instant::max();
+  return shards;
+}
+
+void Keeper::note_delay(const Crew& crew) {
+  const Duration delay = Clock::now() - std::min(turn_began_at_.load(), Clock::now());
+  if (!crew.leads() || delay / (1L << delays_noted_) < patience_) return;
   ++delays_noted_;
-  say(fmt::format("a checkpoint has been on its way to {} for {} s; the last on disk is of step {}",
-                  folder_.path().string(), (now - began_at) / 1s, crew.safe_step.load()));
+  say(fmt::format("a checkpoint has been on its way to or from {} for {} s",
+                  folder_.path().string(), delay / 1s));
+}
+
+void Keeper::note_unwritten(std::uint64_t step, std::uint64_t safe_step) const {
+  if (safe_step >= step) return;
+  say(fmt::format("step {} has not reached {}, where the last is step {}", step,
+                  folder_.path().string(), safe_step));
 }
 
 void Keeper::run(Lock& lock) {
   while (!stopping_) {
-    if (!is_due_ || !offer_.crew) {
+    if (const auto reader = resuming_) {
+      lock.unlock();
+      rank::found_memory_for([&] { note_delay(*reader); });
+      lock.lock();
+      if (resuming_) changed_.wait_for(lock, 1s);
+    } else if (!is_due_ || !offer_.crew) {
       changed_.wait(lock);
     } else if (const Instant until = paused_until_; Clock::now() < until) {
       changed_.wait_until(lock, until);

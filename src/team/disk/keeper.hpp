@@ -20,20 +20,24 @@ class Keeper : public std::enable_shared_from_this<Keeper> {
   };
 
   /// The thread calls `on_news` after it has changed a crew.
-  Keeper(std::filesystem::path path, std::uint64_t job, std::function<void()> on_news)
-      : folder_(std::move(path), job), on_news_(std::move(on_news)) {}
+  Keeper(std::filesystem::path path, std::uint64_t job, Duration patience,
+         std::function<void()> on_news)
+      : folder_(std::move(path), job), patience_(patience), on_news_(std::move(on_news)) {}
 
   Outcome<> start();
   /// A thread that the disk holds up is left behind, and ends by itself.
   void stop();
 
-  [[nodiscard]] Folder& folder() { return folder_; }
+  /// As `Crew::resume`, on the calling thread.
+  Tried<Shards> resume(const std::shared_ptr<Crew>& crew, bool has_used_folder);
   /// Replaces the last offer.
   void offer(Offer offer);
   /// Ends the pause that follows a failure.
   void hurry();
-  /// Says so if a checkpoint has been on its way for that long, and next after twice as long.
-  void note_delay(const Crew& crew, Duration patience);
+  /// Says so if the folder has taken longer than the patience, and next after twice as long.
+  void note_delay(const Crew& crew);
+  /// For when the wait for the disk ends.
+  void note_unwritten(std::uint64_t step, std::uint64_t safe_step) const;
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -44,17 +48,19 @@ class Keeper : public std::enable_shared_from_this<Keeper> {
   Tried<> write(const Offer& offer);
 
   Folder folder_;
+  Duration patience_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::function<void()> on_news_;
   QuietThread thread_;
   std::shared_ptr<Keeper> self_;  ///< While the thread runs.
   Offer offer_;
+  std::shared_ptr<Crew> resuming_;
   bool is_due_ = false;
   bool stopping_ = false;
   Instant paused_until_;
   std::atomic<Instant> turn_began_at_ = Instant::max();
-  int delays_noted_ = 0;
+  std::atomic<int> delays_noted_ = 0;
   bool is_failing_ = false;  ///< So that only a change is told.
 };
 
