@@ -98,11 +98,17 @@ std::vector<Star> make_disc(const orrery::Generation& generation, const Options&
 }
 
 /// It doesn't matter which rank gets which stars, since they migrate in the next step.
-std::vector<Star> restore(const orrery::Generation& generation) {
+std::vector<Star> restore(const orrery::Generation& generation, const Options& options) {
   std::vector<Star> stars;
   for (const orrery::Shard& shard : generation.shards()) {
     const auto* first = reinterpret_cast<const Star*>(shard.bytes.data());
     stars.insert(stars.end(), first, first + shard.bytes.size() / sizeof(Star));
+  }
+  // An earlier job may have saved them.
+  int count = static_cast<int>(stars.size());
+  must(generation.group().allreduce(std::span{&count, 1}, orrery::Reduction::sum));
+  if (count != options.stars || generation.step() > static_cast<std::uint64_t>(options.steps)) {
+    throw std::runtime_error("the checkpoint has other stars, or more steps, than were asked for");
   }
   return stars;
 }
@@ -110,7 +116,8 @@ std::vector<Star> restore(const orrery::Generation& generation) {
 /// Returns this rank's stars.
 std::vector<Star> simulate(orrery::Generation& generation, const Options& options,
                            Traffic& traffic) {
-  auto stars = generation.step() == 0 ? make_disc(generation, options) : restore(generation);
+  auto stars =
+      generation.step() == 0 ? make_disc(generation, options) : restore(generation, options);
   for (int step = static_cast<int>(generation.step()) + 1; step <= options.steps; ++step) {
     for (Star& star : stars) {
       kick(star, time_step / 2);
