@@ -34,6 +34,8 @@ A rank with no copies peaked at 2.01 GB, after a resume and two saves. NFS and L
 - A commit checked the claim before its rename, and only by job. A frozen leader of a plan with no copies could wake, and call a step safe that its successor had started before. Now a commit checks after the rename, and a claim lists after its mark, so one of the two sees the other.
 - `finish` confirmed a last step whose write had failed.
 - A damaged checkpoint kept its room, a purge of the claim's file ended all writing, and a stopped job sat out its whole grace.
+- For a program that saves once more after its handler, `save` waited for the disk. That blocked ranks that save in turn, and missed a rank that had heard of the signal only from another. Now `exit` and dropping the generation wait, signal or not.
+- The first cure for a purge let a machine without the shared file system make a folder of its own.
 - Spares didn't put SIGTERM off, and their deaths revoked the generation that was writing.
 
 `tests/team/power_cuts.py` models unsynced writes. Leaving out any one of a commit's three syncs fails its test.

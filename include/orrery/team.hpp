@@ -59,7 +59,8 @@ struct Shard {
   std::span<const std::byte> bytes;  ///< Aligned to 64 bytes.
 };
 
-/// One process's part in one generation. Dropping it revokes the generation.
+/// One process's part in one generation. Dropping it revokes the generation. If nothing else has,
+/// its last save first gets up to `orrery run --grace` to reach the checkpoint folder.
 class Generation {
  public:
   Generation(Generation&& other) noexcept;

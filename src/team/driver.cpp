@@ -204,7 +204,7 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   if (!is_current(view)) return revoked(view);
   host_.store().put(member_.checkpoints().next_shard(), std::move(*shard));
   const bool pauses = member_.wants_pause() && !label.last;
-  attempt.endpoint->spread_saves_over(pauses || grace_ends_at_ ? Duration() : spread);
+  attempt.endpoint->spread_saves_over(pauses || is_in_grace_ ? Duration() : spread);
   if (pauses) member_.pause();
   if (!survives([&] { member_.save(label); })) return error(Operation::group, rank::out_of_memory);
   publish_confirmed_step();
@@ -280,9 +280,7 @@ Result<> Driver::finish(Attempt& attempt) {
 }
 
 void Driver::revoke(const View& view) {
-  Lock lock(mutex_);
-  // The program may be on its way out for a signal that it has handled.
-  if (grace_ends_at_) await_disk(view, *grace_ends_at_, lock);
+  const Lock lock(mutex_);
   if (!is_current(view)) return;
   member_.revoke();
   doze_.rouse();

@@ -63,6 +63,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
   Result<std::uint64_t> agree(Attempt& attempt, std::uint64_t bits);
   Result<> finish(Attempt& attempt);
   void revoke(const View& view);
+  /// For a program that may be on its way out. It may have heard of a SIGTERM from another rank.
+  void await_disk_for_grace(const View* view = nullptr);
   [[nodiscard]] Ending outcome();
 
  private:
@@ -113,7 +115,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
   [[nodiscard]] bool is_done_with(std::uint64_t step) const;
   /// For each save, and each second that it waits.
   void watch_disk(Lock& lock);
-  void make_use_of_grace(Duration grace, bool is_handled);
+  void make_use_of_grace(bool is_handled);
   [[nodiscard]] std::optional<std::uint64_t> start_of_view() const;
   [[nodiscard]] bool is_writing() const {
     return unwritten_step_ != 0 && crew_->failures == known_failures_;
@@ -145,7 +147,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
   std::uint64_t known_failures_ = 0;
   std::uint64_t safe_step_ = 0;  ///< As the last crew has left it.
   bool has_used_folder_ = false;
-  std::optional<Instant> grace_ends_at_;
+  Duration grace_{};
+  bool is_in_grace_ = false;
   disk::Reprieve reprieve_;
 
   /// The protocol's clock leaves out long pauses of this process, which are nobody else's silence.

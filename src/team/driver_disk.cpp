@@ -25,10 +25,10 @@ Result<> Driver::start_keeper() {
   keeper_ = std::make_shared<disk::Keeper>(checkpoint_folder(), own.agent.job, patience_,
                                            [this] { doze_.rouse(); });
   const char* given = std::getenv(wire::team_grace_variable);
-  const Duration grace = (given != nullptr ? std::atol(given) : 0) * 1ms;
+  grace_ = (given != nullptr ? std::atol(given) : 0) * 1ms;
   const auto started = keeper_->start().and_then([&] {
-    return reprieve_.start(
-        [this, grace](bool is_handled) { make_use_of_grace(grace, is_handled); });
+    return reprieve_.start([this](bool is_handled) { make_use_of_grace(is_handled); },
+                           [this] { await_disk_for_grace(); }, grace_);
   });
   if (!started) return error(Operation::join, Cause::system, started.error());
   return {};
@@ -181,6 +181,12 @@ void Driver::await_disk(const View& view, Instant deadline, Lock& lock) {
                        [&] { return !is_current(view) || is_done_with(saved_step_); });
 }
 
+void Driver::await_disk_for_grace(const View* view) {
+  Lock lock(mutex_);
+  if (const auto crew = crew_)
+    await_disk(view != nullptr ? *view : crew->view(), Clock::now() + grace_, lock);
+}
+
 void Driver::await_last_write(Attempt& attempt) {
   Lock lock(mutex_);
   await_disk(*attempt.view, Clock::now() + patience_, lock);
@@ -197,13 +203,13 @@ void Driver::await_last_write(Attempt& attempt) {
 
 /// Any process that goes may revoke the generation that writes. So one with no slot waits for the
 /// first that has, which goes only when there is nothing left to write.
-void Driver::make_use_of_grace(Duration grace, bool is_handled) {
+void Driver::make_use_of_grace(bool is_handled) {
   constexpr Duration interval = 50ms;
   Lock lock(mutex_);
   Instant worked_at = Clock::now();
-  grace_ends_at_ = worked_at + grace;
+  is_in_grace_ = true;
   // The launcher's SIGKILL would come before the last word.
-  const Instant deadline = worked_at + (is_handled ? grace / 2 : grace - 2 * interval);
+  const Instant deadline = worked_at + (is_handled ? grace_ / 2 : grace_ - 2 * interval);
   hurry_disk();
   const std::uint64_t losses = host_.lost_participants;
   const auto wanted_step = [this, first = crew_, step = saved_step_] {

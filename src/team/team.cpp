@@ -82,6 +82,7 @@ Generation::~Generation() {
   if (attempt_->driver->inherited()) {
     std::ignore = attempt_.release();
   } else {
+    attempt_->driver->await_disk_for_grace(attempt_->view.get());
     revoke();
   }
 }

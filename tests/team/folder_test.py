@@ -245,8 +245,18 @@ class BadFolders(FolderTest):
         next(self.folder.glob("*-job-*")).unlink()
         job.goes_on().goes_on()
         self.folder.rename(self.scratch / "purged")
-        job.goes_on().goes_on().finish()
+        self.assertIn("have vanished", job.goes_on().goes_on().finish().text)
         self.assertEqual(self.resume().starts[0], job.numbers(r"confirmed step (\d+)")[-1] + 5)
+
+    def test_a_spare_without_the_shared_folder_makes_none_of_its_own(self):
+        script = '[ $ORRERY_RANK = 0 ] || ORRERY_TEAM_FOLDER=$ORRERY_TEAM_FOLDER.local; exec "$@"'
+        program = ["sh", "-c", script, "sh", BUILD / "tests/disk_ranks"]
+        options = [*RECOVER, "--spare-machines", "2", "--restarts-per-minute", "0"]
+        job = Job(self, program=program, options=options, fault="0 mkdir step- hang")
+        os.kill(job.victim, signal.SIGKILL)
+        job.until(lambda: "is not on disk" in job.text).finish()
+        self.assertEqual(job.on_disk, 0)
+        self.assertFalse(Path(f"{self.folder}.local").exists())
 
     def test_machines_that_differ_in_the_option(self):
         script = '[ $ORRERY_RANK = 0 ] && ORRERY_TEAM_FOLDER=; exec "$@"'

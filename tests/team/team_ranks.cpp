@@ -178,7 +178,7 @@ Result<> attempt(Generation& generation) {
     if (!saved) return saved;
     if (has_been_warned) {
       say("rank {} exits after saving step {}", rank_in_job(), step);
-      ::_exit(0);
+      std::exit(0);
     }
     if (step == 4 * steps_between_saves) trap("die_while_saving");
     if (group.rank().value == 0) {

@@ -17,11 +17,6 @@ tl::unexpected<Trouble> broken(const Error& error) {
 
 }  // namespace
 
-void say(const std::string& text) {
-  const std::string line = fmt::format("orrery: {}\n", text);
-  std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
-}
-
 Tried<> Crew::share(const Tried<>& own) const {
   if (!own && own.error().kind == revoked) return own;
   Rank first{own ? group_.size() : group_.rank().value};

@@ -12,9 +12,6 @@ namespace orrery::team::disk {
 
 using Shards = std::vector<std::pair<Slot, SharedShard>>;
 
-/// Prints a line for the user, with or without a launcher that takes notes.
-void say(const std::string& text);
-
 class Crew {
  public:
   Crew(SharedView view, std::shared_ptr<ViewEndpoint> endpoint, Group group)

@@ -136,20 +136,24 @@ Tried<> Folder::await_other_jobs() {
                  path_.string());
 }
 
-Tried<Name> Folder::own_claim(std::uint64_t number) const {
+Tried<Name> Folder::own_claim(std::uint64_t number) {
   return list().and_then([&](const Listing& listing) -> Tried<Name> {
-    if (listing.jobs_by_claim.empty()) return trouble(other, "{} has been emptied", path_.string());
+    if (listing.jobs_by_claim.empty())
+      return trouble(other, "{} has been emptied, or is not shared", path_.string());
     const auto [claim, job] = *listing.jobs_by_claim.rbegin();
+    has_seen_claim_ = true;
     if (job == job_ && (number == 0 || number == claim.claim)) return claim;
     return trouble(other, "{} has been taken over by another {}", path_.string(),
                    job == job_ ? "generation" : "job");
   });
 }
 
-/// As after a purge of old files, or after somebody has removed the folder.
+/// As after a purge of old files, or after somebody has removed the folder. A process that has
+/// never seen a claim may be on a machine that lacks the shared file system.
 bool Folder::is_unclaimed() const {
   const auto listing = list();
-  return listing ? listing->jobs_by_claim.empty() : listing.error().kind == damaged;
+  if (!listing) return has_seen_claim_ && listing.error().kind == damaged;
+  return listing->jobs_by_claim.empty() && (has_seen_claim_ || !listing->whole.empty());
 }
 
 Tried<Folder::Claim> Folder::claim(bool may_take_over) {
@@ -185,15 +189,21 @@ Tried<Folder::Claim> Folder::claim(bool may_take_over) {
   return Claim{name, {found->whole.rbegin(), found->whole.rend()}, last.claim > 0};
 }
 
-Tried<> Folder::check_shared(Name claim) const {
-  if (::access(path_of_claim(claim, job_).c_str(), F_OK) == 0) return {};
+Tried<> Folder::check_shared(Name claim) {
+  has_seen_claim_ = ::access(path_of_claim(claim, job_).c_str(), F_OK) == 0;
+  if (has_seen_claim_) return {};
   return trouble(other, "{} is not the folder that rank 0 has; all machines must share it",
                  path_.string());
 }
 
 Tried<Name> Folder::begin(Name name, std::uint64_t safe_step, bool keeps_older) {
   auto own = own_claim(name.claim);
-  if (!own && is_unclaimed()) own = claim(true).map(&Claim::name);
+  if (!own && is_unclaimed()) {
+    own = claim(true).map(&Claim::name);
+    if (own)
+      say(fmt::format("files of this job have vanished from {}; writing there anew",
+                      path_.string()));
+  }
   return own.and_then([&](Name latest) -> Tried<Name> {
     name = {latest.series, latest.claim, name.generation, name.step};
     prune(name, safe_step, keeps_older);

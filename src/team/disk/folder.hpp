@@ -46,14 +46,14 @@ class Folder {
 
   // Every slot calls these.
   /// Whether this machine sees that claim.
-  [[nodiscard]] Tried<> check_shared(Name claim) const;
+  Tried<> check_shared(Name claim);
   /// Keeps other jobs out for as long as this process lives.
   Tried<> hold();
 
  private:
   struct Listing;
   [[nodiscard]] Tried<Listing> list() const;
-  [[nodiscard]] Tried<Name> own_claim(std::uint64_t number = 0) const;
+  Tried<Name> own_claim(std::uint64_t number = 0);
   [[nodiscard]] bool is_unclaimed() const;
   [[nodiscard]] std::filesystem::path path_of_claim(Name claim, std::uint64_t job) const;
   Tried<> await_other_jobs();
@@ -62,6 +62,7 @@ class Folder {
   std::uint64_t job_;
   std::mutex mutex_;  ///< For `lock_`, as a generation may start while the last still writes.
   Descriptor lock_;
+  std::atomic<bool> has_seen_claim_ = false;
 };
 
 }  // namespace orrery::team::disk

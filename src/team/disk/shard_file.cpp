@@ -72,7 +72,9 @@ struct File {
   }
   /// For aligned writes. The page cache costs more than all the rest, in time and in memory. A file
   /// system that can't bypass it refuses, and loses nothing.
-  void bypass_cache(bool bypasses) const { ::fcntl(descriptor.get(), F_SETFL, bypasses ? O_DIRECT : 0); }
+  void bypass_cache(bool bypasses) const {
+    ::fcntl(descriptor.get(), F_SETFL, bypasses ? O_DIRECT : 0);
+  }
   /// Nobody will read these pages, which would crowd out the program's.
   void uncache() const { ::posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
@@ -89,10 +91,12 @@ Tried<> write_shard(const std::filesystem::path& folder, const Stamp& stamp, Slo
   Header header{.stamp = stamp, .index = index, .length = bytes.size()};
   const auto buffer = ShardMemory::of_system(stretch_bytes);
   if (!buffer) return refusal("find the memory for", file.path, ENOMEM);
-  for (std::size_t offset = 0, filled = sizeof(header); !bytes.empty(); offset += std::exchange(filled, 0)) {
+  for (std::size_t offset = 0, filled = sizeof(header); !bytes.empty();
+       offset += std::exchange(filled, 0)) {
     if (abandon) return trouble(revoked, "");
     while (filled < stretch_bytes && !bytes.empty()) {
-      const ByteView piece = bytes.first(std::min({bytes.size(), piece_bytes, stretch_bytes - filled}));
+      const ByteView piece =
+          bytes.first(std::min({bytes.size(), piece_bytes, stretch_bytes - filled}));
       header.data_sum = checksum(piece, header.data_sum);
       copy_bytes(&buffer->bytes()[filled], piece);
       filled += piece.size();

@@ -1,6 +1,8 @@
 // What goes wrong with a checkpoint folder.
 #pragma once
 
+#include <unistd.h>
+
 #include "base/outcome.hpp"
 
 namespace orrery::team::disk {
@@ -23,6 +25,12 @@ template <typename... Arguments>
 tl::unexpected<Trouble> trouble(Trouble::Kind kind, fmt::format_string<Arguments...> format,
                                 Arguments&&... arguments) {
   return tl::unexpected(Trouble{kind, fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+/// Prints a line for the user, with or without a launcher that takes notes.
+inline void say(const std::string& text) {
+  const std::string line = fmt::format("orrery: {}\n", text);
+  std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
 }
 
 /// "cannot VERB PATH: REASON".
