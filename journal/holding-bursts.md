@@ -49,9 +49,31 @@ The rules for bursts are the largest part, and offers or ring waits may be anoth
 
 ## Left
 
-- A synchronous send between machines still takes four turns of the agents, and four to five times Open MPI's time.
 - A message is copied into the pool and summed at both ends, so 300 KB stays behind Open MPI's two copies.
 - A receiver keeps 512 KB of unexpected direct messages at most. A burst of long messages that comes before its receives is declined, and repeated through the agents.
 
 A conditional form of the best switch was tried: a pause of 2 ms before a burst cancelled the credit for holding, and without credit long messages counted towards the limits.
-In four alternating runs the short step took 19.1, 16.0, 16.6 and 18.6 ms with it, against 15.4, 14.9, 14.4 and 14.3 for 39119017, and 40 KB in flight at 2x4 lost its gain. So it was dropped, and **the short step stays 10% slower than 39119017's.**
+In four alternating runs the short step took 19.1, 16.0, 16.6 and 18.6 ms with it, against 15.4, 14.9, 14.4 and 14.3 for 39119017, and 40 KB in flight at 2x4 lost its gain. So it was dropped.
+
+## The causes of the slower short step
+
+There were two, and both spent a computing thread's time to save a latency that nobody waited for.
+
+- **A failed test counted as a wait.** Larkspur tests its reads 50 us after its halos, so its bursts looked prompt. Its blocks earned credit too, though most are too long for a connection. Now a burst earns nothing if its thread overlaps and goes on computing.
+- **Offers.** A block of up to 512 KB was offered to a neighbour within its post, and copied twice. A thread that overlaps now makes none.
+
+With the first mended, both commits made the same 67,000 `sendmsg` calls in 150 steps. Three alternating runs on the quiet machine, with one switch for each remaining suspect:
+
+| | Short step, ms | Other CPU, s |
+|---|---|---|
+| 39119017 | 14.3, 14.2, 14.2 | 0.033, 0.032, 0.031 |
+| The first mended | 15.2, 14.8 | 0.039, 0.037 |
+| and no direct connections | 15.0, 14.7 | 0.038, 0.036 |
+| and no offers | 14.7, 14.5, 14.5 | 0.035, 0.034, 0.034 |
+| and no owner is asked for a read | 14.9, 14.8, 14.7 | 0.037, 0.037, 0.036 |
+| and no loans in tests | 14.8, 15.1, 14.8 | 0.037, 0.038, 0.037 |
+| and no wait for a ring that is shut | 15.1, 15.0, 15.0 | 0.039, 0.038, 0.037 |
+| and long messages count towards a burst's limits | 14.9, 14.7, 14.9 | 0.037, 0.035, 0.037 |
+| and all of those but the second | 14.2, 14.0, 14.2 | 0.032, 0.030, 0.032 |
+
+The balance had a flaw of its own. While nothing was held, the writes of a burst counted as its delay. So where a write takes over 4 us, a burst of eight never earned any credit. The time in those posts is now left out.

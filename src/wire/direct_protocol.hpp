@@ -91,6 +91,11 @@ using KeptSendsByPlace = std::array<KeptSends, direct_limit>;
 
 // Between the endpoints.
 
+enum class DirectKind : std::uint16_t {
+  message,
+  synchronous,  ///< A message that only a waiting receive may take.
+};
+
 /// Followed by `length` bytes.
 struct DirectRecord {
   std::uint32_t checksum = 0;  ///< Of the rest of this structure.
@@ -98,7 +103,8 @@ struct DirectRecord {
   std::uint32_t count = 0;         ///< The message's, or 0 if the record carries none.
   std::uint32_t acknowledged = 0;  ///< The speaker's matcher has every message up to this count.
   std::uint32_t declined = 0;      ///< The last message that the speaker wants through the agents.
-  std::uint32_t wants_answer = 0;  ///< If 0, the acknowledgement may wait for a reply or a tick.
+  std::uint16_t wants_answer = 0;  ///< If 0, the acknowledgement may wait for a reply or a tick.
+  DirectKind kind{};
   std::uint32_t length = 0;
   Context context;
   Tag tag;

@@ -194,13 +194,14 @@ add_test(NAME records_without_heap COMMAND rank_records_without_heap)
 set_tests_properties(records_without_heap PROPERTIES LABELS rank TIMEOUT 120)
 
 # Every kind of request against every event.
-add_executable(rank_requests requests/events.cpp requests/kinds.cpp conformance/harness.cpp scarce_heap.cpp)
+add_executable(rank_requests requests/events.cpp requests/kinds.cpp requests/short_cuts.cpp conformance/harness.cpp scarce_heap.cpp)
 set_target_properties(rank_requests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_include_directories(rank_requests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(rank_requests PRIVATE orrery GTest::gmock Threads::Threads)
 foreach(machines 1 2)
   math(EXPR ranks "2 / ${machines}")
-  foreach(part EveryRequest EveryStarvedRequest FaultOfEveryRequest.LostPeer FaultOfEveryRequest.ReplacedAgent)
+  foreach(part EveryRequest EveryStarvedRequest FaultOfEveryRequest.LostPeer FaultOfEveryRequest.ReplacedAgent
+               EveryShortCut FaultOfEveryShortCut)
     # The launcher goes on after a failure, so the harness's words decide.
     add_test(NAME requests.${machines}.${part}
              COMMAND orrery_command run --bind none --machines ${machines} --ranks-per-machine ${ranks}

@@ -59,6 +59,14 @@ TEST_F(Tests, ForgetALongStretchAndIgnoreALongWait) {
   EXPECT_EQ(passes(100, 50us), 100);
 }
 
+TEST_F(Tests, LearnNothingFromAStretchThatFollowsAWait) {
+  policy.note_wait(now, now);
+  EXPECT_EQ(passes(1, 200ms) + passes(99, 50us), 100);
+  passes(1, 5ms);
+  policy.note_wait(now, now);
+  EXPECT_EQ(passes(1, 200ms) + passes(99, 50us), 0);
+}
+
 TEST_F(Tests, AreIdleOnlyInALoopWithoutWorkOrSuccess) {
   passes(100, 5us);
   EXPECT_FALSE(policy.is_idle());

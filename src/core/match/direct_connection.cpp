@@ -5,15 +5,18 @@
 namespace orrery::core {
 namespace {
 
+using wire::DirectKind;
+
 /// A receiver that is looking answers well within this. One that computes is left to its agent.
 constexpr Duration patience = 500us;
-/// It may first have as much to write to its peers as this endpoint has.
+/// Ranks and threads that take their steps together are seldom further apart.
+constexpr Duration patience_for_receive = 200us;
+/// A receiver may first have as much to write to its peers as this endpoint has.
 constexpr Duration patience_per_byte = 2ns;
 /// A receiver's tick answers within this many of the sender's, unless something is wrong.
 constexpr int most_ticks_without_progress = 3;
 /// With so much kept, the sender asks for an answer although nobody waits.
 constexpr std::uint64_t lazy_bytes = 256 * kibibyte;
-constexpr std::uint32_t most_setbacks = 8;
 constexpr std::uint32_t pause_after_long_burst = 16;
 /// The pair then gets a new connection, long before a count could reach a mark's seal.
 constexpr std::uint32_t last_count = wire::DirectMark::sealed / 2;
@@ -39,16 +42,14 @@ DirectConnection::DirectConnection(Parts parts, wire::DirectMarks& marks,
 
 bool DirectConnection::try_to_send(const wire::SendCommand& command, ByteView payload,
                                    DirectPolicy::Place place) {
-  if (pause_ > 0) {
-    --pause_;
+  if (!backoff_.may_try() || (command.synchronous != 0 && !synchronous_backoff_.may_try()))
     return false;
-  }
   if (!was_last_counted_ || has_repeats() || kept_.size() == most_kept) return false;
   DirectPolicy& policy = parts_.policy;
   // The thread that takes a collective's step may be one that never waits.
   const bool may_hold = policy.may_hold() && command.context.value < wire::private_contexts;
   if (has_unwritten() && (!may_hold || place == DirectPolicy::Place::first)) write_held();
-  const bool must_wait = has_unwritten() || !has_room_for(payload.size());
+  const bool must_wait = !unwritten_.empty() || !has_room_for(payload.size());
   if (must_wait && !(may_hold && policy.fits_half_window(payload.size()))) {
     policy.note_lack_of_window(payload.size());
     return false;
@@ -75,6 +76,7 @@ void DirectConnection::write_held() {
     add({.count = command.direct.count,
          .wants_answer = command.buffered == 0 || index + 1 == most_kept / 2 ||
                          kept_bytes_ > lazy_bytes || parts_.policy.is_window_half_full(),
+         .kind = command.synchronous != 0 ? DirectKind::synchronous : DirectKind::message,
          .context = command.context,
          .tag = command.tag,
          .immediate = command.immediate},
@@ -91,7 +93,7 @@ void DirectConnection::send_through_agent(wire::SendCommand& command, bool is_co
     command.direct = {.count = ++sent_, .place = opened_.place};
     is_spent_ |= sent_ >= last_count;
   } else {
-    pause_ = std::max(pause_, pause_after_long_burst);
+    backoff_.pause_for(pause_after_long_burst);
   }
 }
 
@@ -124,7 +126,7 @@ std::size_t DirectConnection::poll(Instant now, std::size_t most) {
     stream_.pop();
   }
   if (has_unwritten()) write_held();
-  if (is_awaited_ || has_unwritten()) {
+  if (is_awaited_ || !unwritten_.empty()) {
     if (!awaited_since_) awaited_since_ = now;
     const Duration for_bytes = patience_for_bytes(parts_.policy, kept_.back().context);
     if (now - *awaited_since_ > patience + opened_.round_trip + for_bytes) {
@@ -145,7 +147,7 @@ bool DirectConnection::tick() {
   answer();
   if (kept_.empty() && stream_.takes_record()) {
     ticks_without_progress_ = 0;
-    return declined_ > taken_;
+    return declined_ > taken_ || is_busy();
   }
   if (++ticks_without_progress_ >= most_ticks_without_progress) {
     parts_.policy.note_lateness();
@@ -178,10 +180,12 @@ void DirectConnection::take_answer(const wire::DirectRecord& record) {
   // Once the agent has sealed the mark, it may have told the peer that these sends have failed.
   if (count > 0 && marks_.confirmed.try_to_raise(confirmed_, kept_[count - 1].direct.count)) {
     confirmed_ = kept_[count - 1].direct.count;
-    for (const wire::SendCommand& command : std::span{kept_}.first(count))
+    for (const wire::SendCommand& command : std::span{kept_}.first(count)) {
+      if (command.synchronous != 0) synchronous_backoff_.note_success();
       parts_.host.complete(wire::success_of(command, opened_.incarnation));
+    }
     successes_ += count;
-    setbacks_ = 0;
+    backoff_.note_success();
     forget_kept(count, true);
   }
   if (!kept_.empty() && kept_.front().direct.count == record.declined) give_up_waiting();
@@ -189,11 +193,16 @@ void DirectConnection::take_answer(const wire::DirectRecord& record) {
 
 bool DirectConnection::take_message(const DirectStream::Incoming& incoming, Instant now) {
   const auto& [record, payload] = incoming;
+  const std::optional<Instant> unmatched_since = std::exchange(unmatched_since_, std::nullopt);
   if (record.count > taken_ + 1) return false;
   if (record.count == taken_ + 1) {
-    if (!parts_.receiver.would_take(record.context, payload.size())) {
-      // It is kept for a later try, since a sender that is stopped can't repeat it.
-      owes_answer_ |= std::exchange(declined_, record.count) != record.count;
+    if (!parts_.receiver.would_take(record.context, payload.size())) return decline(record.count);
+    if (record.kind == DirectKind::synchronous &&
+        !parts_.receiver.has_taker(record.context, peer(), record.tag, payload.size())) {
+      const Instant since = unmatched_since.value_or(now);
+      if (declined_ == record.count || now - since > patience_for_receive)
+        return decline(record.count);
+      unmatched_since_ = since;
       return false;
     }
     if (marks_.taken.try_to_raise(taken_, record.count)) {
@@ -214,10 +223,14 @@ bool DirectConnection::take_message(const DirectStream::Incoming& incoming, Inst
   return true;
 }
 
-/// One setback costs nothing more. Each further one doubles the time until the next try.
+/// The message is kept for a later try, since a sender that is stopped can't repeat it.
+bool DirectConnection::decline(std::uint32_t count) {
+  owes_answer_ |= std::exchange(declined_, count) != count;
+  return false;
+}
+
 void DirectConnection::give_up_waiting() {
-  setbacks_ = std::min(setbacks_ + 1, most_setbacks);
-  pause_ = (1U << setbacks_) - 2;
+  (kept_.front().synchronous != 0 ? synchronous_backoff_ : backoff_).note_setback();
   repeat();
 }
 

@@ -10,13 +10,15 @@
 // and a closing are all doubts. So is a later message that has to go through the agent, because it
 // must not pass those that are kept. The next direct message then waits for it at the receiver.
 // The agent can see what is kept, and repeats it itself if this endpoint doesn't run.
+//
+// A synchronous message is taken only together with its match, so its acknowledgement proves that.
+// One whose receive doesn't come soon is declined, and waits for it in the agents' queues.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
+#include "core/match/backoff.hpp"
 #include "core/match/direct_policy.hpp"
-#include "core/match/direct_stream.hpp"
-#include "core/match/pair_receiver.hpp"
 
 namespace orrery::core {
 
@@ -37,7 +39,7 @@ class DirectConnection {
   [[nodiscard]] bool is_spent() const { return is_spent_ || stream_.is_broken(); }
   /// Whether `poll` has something to do even if nothing arrives.
   [[nodiscard]] bool is_busy() const {
-    return is_awaited_ || has_unwritten() || !stream_.takes_record();
+    return is_awaited_ || has_unwritten() || !stream_.takes_record() || unmatched_since_;
   }
   [[nodiscard]] bool owes_answer() const { return owes_answer_; }
 
@@ -80,8 +82,9 @@ class DirectConnection {
   void add(wire::DirectRecord record, ByteView payload);
   void write_bare(bool wants_answer);
   void take_answer(const wire::DirectRecord& record);
-  /// False if it has to wait for an earlier message, which comes through the agent.
+  /// False if it has to wait for room, for its receive, or for an earlier message.
   bool take_message(const DirectStream::Incoming& incoming, Instant now);
+  bool decline(std::uint32_t count);
   void give_up_waiting();
   void repeat();
   void forget_kept(std::size_t count, bool is_acknowledged);
@@ -103,11 +106,12 @@ class DirectConnection {
   bool is_awaited_ = false;  ///< Whether a thread may be waiting for one that is kept.
   std::optional<Instant> awaited_since_;
   int ticks_without_progress_ = 0;
-  std::uint32_t setbacks_ = 0;  ///< Since the last acknowledgement.
-  std::uint32_t pause_ = 0;     ///< So many messages go through the agent before the next try.
+  Backoff backoff_;
+  Backoff synchronous_backoff_;  ///< A receiver that probes first takes all other messages.
 
   std::uint32_t taken_ = 0;  ///< The count of the last message that the matcher has had.
   std::uint32_t declined_ = 0;
+  std::optional<Instant> unmatched_since_;  ///< Of the next message, until that is declined.
   bool owes_acknowledgement_ = false;
   bool owes_answer_ = false;  ///< The same, and the peer waits for it.
 

@@ -14,8 +14,10 @@ void put(DirectPlaces& places, std::size_t place, bool is_in) {
   places = (places & ~(1U << place)) | static_cast<DirectPlaces>(is_in) << place;
 }
 
+/// The receivers of a collective's synchronous messages probe for them.
 bool suits(const wire::SendCommand& command) {
-  return command.synchronous == 0 && command.protocol == Protocol::automatic &&
+  return (command.synchronous == 0 || command.context.value < wire::private_contexts) &&
+         command.protocol == Protocol::automatic &&
          command.buffer.length <= wire::direct_payload_limit;
 }
 
@@ -49,11 +51,14 @@ bool DirectConnections::send_to_other_machine(wire::SendCommand& command, ByteVi
   }
   // In a collective, all of a machine's members would queue for their agent's copies at once.
   const std::uint64_t weight = command.context.value >= wire::private_contexts ? 4 : 1;
-  if (is_suited && !is_closed_ && policy_.should_ask(command.peer, weight * length)) {
-    parts_.host.submit(bytes_of(
-        wire::DirectCommand{.request = wire::DirectRequest::connect, .peer = command.peer}));
-  }
+  if (is_suited) ask_if_worthwhile(command.peer, weight * length);
   return false;
+}
+
+void DirectConnections::ask_if_worthwhile(wire::PeerId peer, std::uint64_t bytes) {
+  if (is_closed_ || !policy_.should_ask(peer, bytes)) return;
+  parts_.host.submit(
+      bytes_of(wire::DirectCommand{.request = wire::DirectRequest::connect, .peer = peer}));
 }
 
 std::optional<std::size_t> DirectConnections::place_of(wire::PeerId peer) const {

@@ -32,6 +32,7 @@ class DirectConnections {
   [[nodiscard]] bool has_unwritten() const { return unwritten_ != 0; }
   void write_held();
   void end_burst(Instant at) { policy_.end_burst(at); }
+  void discount(Duration time) { policy_.discount(time); }
   void forget(wire::PeerId peer) { policy_.forget(peer); }
   void note_polling_agent() { policy_.note_polling_agent(); }
   /// For a flush.
@@ -69,6 +70,7 @@ class DirectConnections {
  private:
   bool send_to_other_machine(wire::SendCommand& command, ByteView payload, Instant now);
   [[nodiscard]] std::optional<std::size_t> place_of(wire::PeerId peer) const;
+  void ask_if_worthwhile(wire::PeerId peer, std::uint64_t bytes);
   void note_cancel(wire::RequestId request);
   void end_repeat(wire::RequestId request);
   void open(const wire::DirectNotice& notice);

@@ -28,10 +28,13 @@ class DirectPolicy {
     return has_polling_agent_ && is_awaited && length <= bytes_worth_a_message;
   }
 
-  /// A thread has waited for something at that time, or looked for it in vain.
+  /// A thread has had nothing else to do from that time on. It is the latest time if the thread has
+  /// gone on computing.
   void end_burst(Instant at) {
     if (burst_.could_hold_since) {
-      const Duration delay = at - *burst_.could_hold_since;
+      // The test has written what was held, but the agent would have cost that thread less.
+      const Duration delay =
+          at != Instant::max() ? at - *burst_.could_hold_since : burst_.gain + 2 * most_credit;
       balance_ += burst_.gain - std::clamp<Duration>(delay, {}, longest_hold);
       balance_ = std::clamp(balance_, -longest_hold, most_credit);
     }
@@ -57,9 +60,8 @@ class DirectPolicy {
       if (!burst_.could_hold_since) burst_.could_hold_since = now;
       // A second short message needs a write too. A long one might else be left to the agent.
       if (pair.sends_in_burst > 2) burst_.gain += write_time;
-      if (!is_short) burst_.gain += static_cast<Duration::rep>(length) * agents_time_per_byte;
-    } else if (burst_.could_hold_since) {
-      burst_.gain += write_time;  // That time would have passed anyway.
+      if (!is_short && length <= wire::direct_payload_limit)
+        burst_.gain += static_cast<Duration::rep>(length) * agents_time_per_byte;
     }
     const bool is_own_write = is_short && !(is_later && may_hold());
     const bool is_too_long =
@@ -68,6 +70,11 @@ class DirectPolicy {
          (++burst_.writes > most_writes || pair.sends_in_burst > most_writes_to_one));
     if (is_too_long && !std::exchange(burst_.is_long, true)) ++long_bursts_;
     return burst_.is_long ? Place::too_late : is_later ? Place::later : Place::first;
+  }
+  /// The post that was counted last has taken so long, mostly for its write. That is no delay which
+  /// holding would bring.
+  void discount(Duration time) {
+    if (burst_.could_hold_since) *burst_.could_hold_since += time;
   }
   /// For a send that has been counted, and that a connection would have taken. A long burst makes
   /// all pairs start over, so an endpoint whose traffic is mostly those asks for nothing.

@@ -184,9 +184,8 @@ void PairReceiver::judge_offer(Ring& ring, const wire::PairEnvelope& envelope, B
   const wire::PooledPayload place =
       is_pooled ? orrery::take<wire::PooledPayload>(payload).value_or(wire::PooledPayload{})
                 : wire::PooledPayload{.length = payload.size()};
-  const auto buffer = matcher_.buffer_for(envelope.context, ring.source, envelope.tag);
-  bool accepts = buffer && place.length <= PairSender::longest_offer &&
-                 host_.can_fill(buffer->part(0, std::min(buffer->length, place.length)));
+  bool accepts = place.length <= PairSender::longest_offer &&
+                 has_taker(envelope.context, ring.source, envelope.tag, place.length);
   if (accepts && envelope.kind == wire::PairRecord::pooled_offer) {
     payload = host_.view_pool(ring.source, place);
     accepts = !payload.empty();
@@ -210,6 +209,23 @@ bool PairReceiver::would_take(Context context, std::size_t length) {
       context.value >= wire::private_contexts &&
       (doubtful_[PairHeader::word_of(context)] & PairHeader::bit_of(context)) != 0;
   return !is_doubtful && is_within_allowance(PairRing::footprint(length)) && host_.finds_memory();
+}
+
+bool PairReceiver::has_taker(Context context, wire::PeerId source, Tag tag, std::uint64_t length) {
+  const auto buffer = matcher_.buffer_for(context, source, tag);
+  return buffer && host_.can_fill(buffer->part(0, std::min(buffer->length, length)));
+}
+
+/// An open ring that has been read proves that no earlier message is on its way.
+bool PairReceiver::take_own(const wire::SendCommand& command, ByteView payload) {
+  if (!sender_.is_open(command.peer, command.context) || !poll(command.peer)) return false;
+  const Ring* ring = find(command.peer);
+  if (ring == nullptr || !has_taker(command.context, command.peer, command.tag, payload.size()))
+    return false;
+  pass_on(*ring, {.context = command.context, .tag = command.tag, .immediate = command.immediate},
+          payload);
+  publish_counts();
+  return true;
 }
 
 void PairReceiver::take(const wire::Arrival& arrival, ByteView payload) {

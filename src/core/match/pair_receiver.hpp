@@ -27,8 +27,13 @@ class PairReceiver {
   static constexpr int idle_ticks_until_dormant = 4;
 
   PairReceiver(PairHost& host, Matcher& matcher, wire::MatcherStatus& status, PolledWords& words,
-               RingTransfers& transfers)
-      : host_(host), matcher_(matcher), status_(status), words_(words), transfers_(transfers) {}
+               PairSender& sender, RingTransfers& transfers)
+      : host_(host),
+        matcher_(matcher),
+        status_(status),
+        words_(words),
+        sender_(sender),
+        transfers_(transfers) {}
   PairReceiver(const PairReceiver&) = delete;
   PairReceiver& operator=(const PairReceiver&) = delete;
   /// What the rings hold goes with the matcher's messages, and they take no more.
@@ -77,7 +82,11 @@ class PairReceiver {
   void set_direct_allowance(std::uint64_t bytes) { direct_allowance_ = bytes; }
   /// False if only the agent can tell whether such a message may be accepted.
   [[nodiscard]] bool would_take(Context context, std::size_t length);
+  /// Whether such a message would now be copied into a waiting receive, at once and for good.
+  [[nodiscard]] bool has_taker(Context context, wire::PeerId source, Tag tag, std::uint64_t length);
   void take(const wire::Arrival& arrival, ByteView payload);
+  /// For a message of this endpoint's to itself, which is then over. False if nothing has happened.
+  bool take_own(const wire::SendCommand& command, ByteView payload);
 
  private:
   struct Ring {
@@ -132,6 +141,7 @@ class PairReceiver {
   Matcher& matcher_;
   wire::MatcherStatus& status_;
   PolledWords& words_;
+  PairSender& sender_;
   RingTransfers& transfers_;
   reserve::Map<wire::PeerId, Ring> rings_;
   reserve::Vector<Ring*> polled_;

@@ -21,7 +21,7 @@ class PairRings {
         words_(words),
         sender_(host, self, messages_before_ring),
         transfers_(host, sender_, words),
-        receiver_(host, matcher, status, words, transfers_) {}
+        receiver_(host, matcher, status, words, sender_, transfers_) {}
 
   PairSender& sender() { return sender_; }
   PairReceiver& receiver() { return receiver_; }

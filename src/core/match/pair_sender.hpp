@@ -41,6 +41,13 @@ class PairSender {
   /// An endpoint is its own neighbour too.
   [[nodiscard]] bool is_neighbour(wire::PeerId peer) const { return peer.machine == self_.machine; }
 
+  [[nodiscard]] bool is_itself(wire::PeerId peer) const { return peer == self_; }
+  /// Whether the peer has had all earlier messages but those in the ring.
+  [[nodiscard]] bool is_open(wire::PeerId peer, Context context) const {
+    const Pair* pair = find(peer);
+    return pair != nullptr && pair->writer && is_open(*pair, context);
+  }
+
   /// For a message that suits a ring, to a neighbour. `copy` is as for `PairWriter::write`.
   template <typename Copy>
   Route send(const wire::SendCommand& command, ByteView payload, Copy copy) {

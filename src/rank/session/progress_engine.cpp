@@ -22,16 +22,17 @@ void ProgressEngine::drain_and_advance() {
   advance_due_tasks(held);
 }
 
-void ProgressEngine::end_burst() {
-  note_end_of_burst();
+void ProgressEngine::end_burst(bool goes_on) {
+  note_end_of_burst(goes_on);
   if (!reports_.holds_sends()) return;
   const Lock held(lock_);
   reports_.write_held_sends();
 }
 
-void ProgressEngine::note_end_of_burst() {
-  if (burst_ended_at_.load(std::memory_order_relaxed) == Instant{})
-    burst_ended_at_.store(Clock::now(), std::memory_order_relaxed);
+void ProgressEngine::note_end_of_burst(bool goes_on) {
+  const Instant end = burst_ended_at_.load(std::memory_order_relaxed);
+  if (end == Instant{} || (end == Instant::max() && !goes_on))
+    burst_ended_at_.store(goes_on ? Instant::max() : Clock::now(), std::memory_order_relaxed);
 }
 
 void ProgressEngine::drain() {
@@ -127,7 +128,7 @@ void ProgressEngine::advance_due_tasks(Lock& held, StepThread* step_thread) {
     Task* task = tasks_.take_due();
     if (task == nullptr) break;
     // The task has waited, so its next sends begin a new burst.
-    note_end_of_burst();
+    note_end_of_burst(false);
     if (step_thread == nullptr || !task->may_take_long() || !step_thread->try_to_take(held, *task))
       advance(held, *task);
   }

@@ -64,9 +64,12 @@ class ProgressEngine {
   [[nodiscard]] Instant transfers_advanced_at() const { return transfers_advanced_at_.load(); }
   /// A burst is the sends between two waits. See `core::DirectPolicy`.
   [[nodiscard]] bool has_burst_ended() const {
-    return burst_ended_at_.load(std::memory_order_relaxed) != Instant{} && !reports_.holds_sends();
+    const Instant end = burst_ended_at_.load(std::memory_order_relaxed);
+    return end != Instant{} && end != Instant::max() && !reports_.holds_sends();
   }
-  void end_burst();
+  /// If the caller `goes_on` to compute, its burst was in no hurry, unless it soon waits after all.
+  void end_burst(bool goes_on);
+  void note_end_of_burst(bool goes_on);
 
   // The rest is called under the lock. Those that are given it may put it down meanwhile.
 
@@ -103,7 +106,6 @@ class ProgressEngine {
   Duration tend_polled_tasks(bool serves_tasks);
 
  private:
-  void note_end_of_burst();
   void drain_and_advance();
   void advance_transfers();
 
@@ -117,7 +119,8 @@ class ProgressEngine {
   /// Waiting threads poll this, so it lies apart from what a post writes.
   alignas(cache_line_bytes) std::atomic<std::uint64_t> news_ = 0;
 
-  alignas(cache_line_bytes) std::atomic<Instant> burst_ended_at_;  ///< Zero during one.
+  /// It is zero during a burst, and the latest time while its thread goes on computing.
+  alignas(cache_line_bytes) std::atomic<Instant> burst_ended_at_;
   std::atomic<Instant> next_socket_test_;
   std::atomic<Instant> transfers_advanced_at_;
   bool watches_transfers_ = false;   ///< Whether the progress thread takes short naps for them.

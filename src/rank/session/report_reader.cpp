@@ -195,7 +195,9 @@ bool ReportReader::send_directly(wire::SendCommand& command, ByteView payload,
   bool is_sent = false;
   run_matcher([&] {
     if (end_of_last_burst) direct_->end_burst(*end_of_last_burst);
-    is_sent = direct_->send(command, payload, Clock::now());
+    const Instant now = Clock::now();
+    is_sent = direct_->send(command, payload, now);
+    if (is_sent) direct_->discount(Clock::now() - now);
     if (direct_->has_unwritten()) holds_sends_.store(true, std::memory_order_relaxed);
   });
   return is_sent;

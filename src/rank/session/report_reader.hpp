@@ -133,6 +133,13 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   void expire_transfers(Instant now) {
     run_matcher([&] { pairs_->transfers().expire(now); });
   }
+  /// As in PairReceiver.
+  bool take_own(const wire::SendCommand& command, ByteView payload) {
+    bool is_taken = false;
+    run_matcher([&] { is_taken = pairs_->receiver().take_own(command, payload); });
+    if (placer_.has_work()) settle(Caller::application);
+    return is_taken;
+  }
   NeighbourPools& neighbour_pools() { return pair_mappings_.pools(); }
   /// For a thread that is about to sleep. False if it must look again instead.
   bool try_to_arm_pairs() {

@@ -368,6 +368,8 @@ class Session final : ReportSink, TaskSink {
   std::optional<Incarnation> offer(Lock& held, const Intent& intent,
                                    const wire::SendCommand& command, ByteView data,
                                    core::PairSender::Prospect prospect);
+  /// For a message to this endpoint itself, whose receive may be waiting. It keeps the lock.
+  bool copy_to_itself(const Intent& intent, const wire::SendCommand& command, ByteView data);
   core::PairSender::Prospect prospect_of_offer(const Intent& intent,
                                                const wire::SendCommand& command);
   std::optional<core::PairOffer> offer_from_pool(Lock& held, const Intent& intent,
@@ -423,6 +425,8 @@ class Session final : ReportSink, TaskSink {
   SendPool send_pool_;
   /// The blocks of the pool that receivers have accepted, and may still be reading.
   std::array<std::pair<ByteView, core::PairOffer>, 8> accepted_blocks_;
+  std::optional<std::thread::id> last_offerer_;
+  core::Backoff offers_;     ///< It pauses them while several threads send.
   const Protocol protocol_;  ///< For operations that have no wish of their own.
   Arena& arena_;
   AllocationHolds holds_{arena_};

@@ -2,6 +2,7 @@
 #include "rank/memory/page_check.hpp"
 #include "rank/session/post_patience.hpp"
 #include "rank/session/session.hpp"
+#include "rank/session/test_policy.hpp"
 
 namespace orrery::rank {
 
@@ -9,15 +10,38 @@ using core::PairOffer;
 using core::PairSender;
 using wire::PairRecord;
 
-/// A collective's step may be posted by a thread that has no time to wait.
+/// A bad or a slow page of the source would be blamed on the receive, so that is looked at first.
+bool Session::copy_to_itself(const Intent& intent, const wire::SendCommand& command,
+                             ByteView data) {
+  // The other threads wait for the lock meanwhile.
+  constexpr std::size_t longest = 8 * mebibyte;
+  if (data.size() > longest || command.protocol != Protocol::automatic ||
+      intent.fingerprint != nullptr || wire::is_packed(command.buffer.address) ||
+      !may_use_ring(intent, command) || !reports_.placer().is_resident(command.buffer) ||
+      !is_backed(memory_map_, data, Use::read) || !reports_.take_own(command, data)) {
+    return false;
+  }
+  progress_.delegate_due_tasks();
+  return has_sent_ = true;
+}
+
+/// A thread that takes a collective's step, or computes beside its messages, has no time to wait.
+/// And where several threads send, the one that would post the receive may be kept waiting by an
+/// offer of its twin's.
 PairSender::Prospect Session::prospect_of_offer(const Intent& intent,
                                                 const wire::SendCommand& command) {
   PairSender::Prospect prospect = PairSender::Prospect::none;
   const bool may_need_offer =
       command.synchronous != 0 || command.buffer.length > wire::inline_limit;
-  if (intent.fingerprint == nullptr && may_need_offer && reports_.pairs() != nullptr &&
-      reports_.pairs()->sender().is_neighbour(command.peer) && may_use_ring(intent, command)) {
-    found_memory_for([&] { prospect = reports_.pairs()->sender().prospect_of_offer(command); });
+  if (intent.fingerprint == nullptr && may_need_offer && !test_policy.overlaps() &&
+      reports_.pairs() != nullptr && reports_.pairs()->sender().is_neighbour(command.peer) &&
+      may_use_ring(intent, command)) {
+    constexpr std::uint32_t sends_of_a_lone_thread = 256;
+    const std::thread::id thread = std::this_thread::get_id();
+    if (std::exchange(last_offerer_, thread).value_or(thread) != thread)
+      offers_.pause_for(sends_of_a_lone_thread);
+    if (offers_.may_try())
+      found_memory_for([&] { prospect = reports_.pairs()->sender().prospect_of_offer(command); });
   }
   return prospect;
 }

@@ -51,6 +51,10 @@ inline bool Session::put_into_ring(Lock& held, const Intent& intent, wire::SendC
   command.peer = intent.members->table.peer_of(intent.peer);
   core::PairSender& sender = reports_.pairs()->sender();
   if (!sender.is_neighbour(command.peer)) return false;
+  if (!is_short(data) && sender.is_itself(command.peer)) {
+    if (copy_to_itself(intent, command, data)) return true;
+    if (reports_.pairs() == nullptr) return false;
+  }
   if (!core::PairSender::suits(command, data.size())) {
     if (data.size() > wire::PairRing::longest_payload && command.protocol == Protocol::automatic)
       found_memory_for([&] { sender.note_long_message(command.peer); });

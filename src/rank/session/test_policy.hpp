@@ -19,19 +19,23 @@ class TestPolicy {
     const Duration gap = note_call(now);
     if (gap >= loan_time) computed_at_ = now;
     if (gap >= shortest_work) worked_at_ = now;
+    has_tested_ = true;
   }
   void note_hit() { worked_at_ = left_at_; }
   /// The stretch before it counts, as a step's tests may all be over before its longest.
   void note_wait(Instant start, Instant end) {
     note_call(start);
     note_absence(end);
+    has_tested_ = false;
   }
   /// The thread has been off its core, which is no compute.
   void note_absence(Instant until) { left_at_ = until; }
 
+  /// Whether it has lately spent a fifth of its time in long stretches without a call.
+  [[nodiscard]] bool overlaps() const { return left_at_ < overlaps_until_; }
   /// One pass over some requests is over before this turns true.
   [[nodiscard]] bool may_lend() const {
-    return left_at_ >= overlaps_until_ || left_at_ - computed_at_ >= loan_time;
+    return !overlaps() || left_at_ - computed_at_ >= loan_time;
   }
   /// Whether it has done nothing but test for a while. Its core is then free for any other work
   /// too.
@@ -48,8 +52,13 @@ class TestPolicy {
   Duration note_call(Instant now) {
     const Instant before = std::exchange(left_at_, now);
     const Duration gap = now - before;
-    if (before != Instant{} && gap >= long_stretch)
+    if (gap < long_stretch) return gap;
+    if (has_tested_) {
       overlaps_until_ = std::max(overlaps_until_, now + std::min(4 * gap, longest_memory));
+    } else if (before < overlaps_until_) {
+      // Work between a wait and the next posts, such as a program's start, says nothing.
+      overlaps_until_ += gap;
+    }
     return gap;
   }
 
@@ -57,6 +66,10 @@ class TestPolicy {
   Instant worked_at_;
   Instant computed_at_;
   Instant overlaps_until_;
+  bool has_tested_ = false;  ///< Since its last wait.
 };
+
+/// The calling thread's.
+inline constinit thread_local TestPolicy test_policy;
 
 }  // namespace orrery::rank

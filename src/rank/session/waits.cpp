@@ -29,7 +29,6 @@ bool try_to_yield(Duration waited) {
 }
 
 constinit thread_local bool sleeps_in_waits = false;
-constinit thread_local TestPolicy test_policy;
 
 /// Tells the agent, for as long as it lives, that the calling thread doesn't need its core.
 class CoreOffer {
@@ -101,10 +100,11 @@ bool Waits::test(const std::function<bool()>& holds) {
     test_policy.note_hit();
     return true;
   }
-  if (layout() == wire::CoreLayout::spare) return false;
   const Instant now = Clock::now();
   test_policy.note_miss(now);
   if (!test_policy.may_lend()) return false;
+  progress_.note_end_of_burst(false);
+  if (layout() == wire::CoreLayout::spare) return false;
   channel_.note_test(now);
   if (!serve_agent(now) && !(test_policy.is_idle() && give_way(holds, now))) return false;
   test_policy.note_absence(Clock::now());
@@ -129,6 +129,10 @@ bool Waits::give_way(const std::function<bool()>& holds, Instant now) {
   end_batching();
   std::this_thread::yield();
   return true;
+}
+
+bool Waits::thread_overlaps() {
+  return test_policy.overlaps();
 }
 
 void Waits::pause() {

@@ -37,7 +37,7 @@ class Waits {
              condition();
     };
     if (!progress_.has_burst_ended() && !(deadline.immediate() && condition()))
-      progress_.end_burst();
+      progress_.end_burst(deadline.immediate() && thread_overlaps());
     if (deadline.immediate()) {
       wait_meter_.begin_test();
       const bool has_held = test(std::cref(holds));
@@ -76,6 +76,8 @@ class Waits {
   /// They take about 2 us.
   static constexpr int quick_looks = 64;
 
+  /// Whether the calling thread is likely to compute for long, whatever it has posted.
+  static bool thread_overlaps();
   void begin_waiting() {
     waiting_threads_.fetch_add(1, std::memory_order_relaxed);
     channel_.is_waiting.store(1, std::memory_order_relaxed);

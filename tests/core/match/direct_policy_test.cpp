@@ -56,6 +56,32 @@ TEST(DirectPolicy, OneBurstBeforeComputeEndsHoldingUntilItsDelayIsPaidFor) {
   EXPECT_LT(steps, 100);
 }
 
+TEST(DirectPolicy, BlocksThatNoConnectionTakesEarnNoCredit) {
+  DirectPolicy policy(0);
+  for (int block = 0; block < 3; ++block) policy.count_send({{1}}, mebibyte, {});
+  policy.end_burst(Instant{50us});
+  EXPECT_FALSE(policy.may_hold());
+}
+
+TEST(DirectPolicy, ABurstWhoseThreadGoesOnComputingIsInNoHurry) {
+  DirectPolicy policy(0);
+  burst(policy, 10, 20, 30us);
+  EXPECT_TRUE(policy.may_hold());
+  burst(policy, 10, 20, Duration::max());
+  EXPECT_FALSE(policy.may_hold());
+}
+
+TEST(DirectPolicy, SlowWritesDoNotKeepABurstFromBeingHeld) {
+  DirectPolicy policy(0);
+  Instant now;
+  for (int count = 0; count < 8; ++count, now += 10us) {
+    policy.count_send({{1}}, 8, now);
+    policy.discount(9us);
+  }
+  policy.end_burst(now);
+  EXPECT_TRUE(policy.may_hold());
+}
+
 TEST(DirectPolicy, ALoneMessageToEachPeerIsNeverHeld) {
   DirectPolicy policy(0);
   burst(policy, 1, 12, 2us);

@@ -30,6 +30,32 @@ TEST_F(DirectConnections, ABusyPairCostsTheAgentsNothing) {
   EXPECT_EQ(commands, 0);
 }
 
+TEST_F(DirectConnections, ASynchronousSendThatIsAwaitedCostsTheAgentsNothing) {
+  int commands = 0;
+  world.tamper_with_command = [&](Process&, Record&) { ++commands; };
+  const Operation& receive = receiver.receive(sender.id(), {});
+  EXPECT_EQ(world.outcome(sender.send(receiver.id(), {.synchronous = true})), Cause::none);
+  EXPECT_TRUE(receive.succeeded());
+  world.tamper_with_command = nullptr;
+  EXPECT_EQ(commands, 0);
+}
+
+TEST_F(DirectConnections, ASynchronousSendWaitsForItsReceiveAndHoldsNothingUp) {
+  for (const bool stops : {false, true}) {
+    const Operation& send = sender.send(receiver.id(), {.tag = {1}, .synchronous = true});
+    ASSERT_TRUE(send.has_gone_directly);
+    sender.send(receiver.id(), {.tag = {2}});
+    if (stops) world.stop(sender);
+    const Operation& later = receiver.receive(sender.id(), {.tag = {2}});
+    world.run_for(45ms);
+    EXPECT_TRUE(later.succeeded());
+    EXPECT_FALSE(send.outcome);
+    EXPECT_EQ(world.outcome(receiver.receive(sender.id(), {.tag = {1}})), Cause::none);
+    if (stops) world.resume(sender);
+    EXPECT_EQ(world.outcome(send), Cause::none);
+  }
+}
+
 TEST_F(DirectConnections, AHaloGoesDirectlyStraightAfterABlock) {
   const std::uint64_t before = sent_directly(sender);
   const Operation& block = sender.send(receiver.id(), {.length = mebibyte, .tag = {1}});

@@ -223,6 +223,19 @@ def _zombies():
     return [Plan("zombies", one_machine), Plan("zombie-pairs", two_machines)]
 
 
+def _short_cuts():
+    """Ranks that never pause, and whose messages all suit rings, offers and direct connections."""
+    rounds = [[fault(f.StopRank, seconds, [rank])] for seconds, rank in ((1, 0), (2, 3), (LASTING, 2))] + [
+        [fault(f.Reset, 2, [1])],
+        [fault(f.KillRank, 0, [1])],
+        [fault(f.CutInbound, LASTING, [0])],
+        [fault(f.StopAgent, 2, [0]), fault(f.KillRank, 0, [2], delay=0.5)],
+        [fault(f.KillAgent, 0, [1])],
+    ]
+    options = ["--to-itself", "--pace", 0, "--block-bytes", 16 << 10]
+    return Plan("short-cuts", rounds, machines=2, client_options=options, pinned=True, spare_cores=False, appetite=4)
+
+
 def _to_itself():
     rounds = [[fault(f.StopRank, seconds, [1])] for seconds in (2, 3.5, 4, LASTING)] + [
         [fault(f.StopRank, 5, [rank]) for rank in range(4)],
@@ -365,6 +378,7 @@ def full(random):
         *_zombies(),
         _dying_writers(),
         _to_itself(),
+        _short_cuts(),
         _forsaken(),
         *_stops_then_deaths(),
         _idle_links(),

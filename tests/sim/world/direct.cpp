@@ -17,7 +17,7 @@ bool Direct::send(wire::SendCommand& command, Operation& operation) {
     // The application may have waited straight after its last send.
     connections().end_burst(has_bad_luck(8) ? world_.now() : Instant{});
   }
-  command.buffered = world_.random().one_in(2) ? 1 : 0;
+  command.buffered = world_.random().one_in(2) && command.synchronous == 0 ? 1 : 0;
   if (!connections().send(command, process_.pooled(command.buffer), world_.now())) return false;
   operation.has_gone_directly = true;
   world_.timeline.trace("{} has gone directly", operation);

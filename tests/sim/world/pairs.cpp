@@ -58,6 +58,11 @@ std::optional<wire::CompletionReport> Pairs::send(const wire::SendCommand& comma
   if (!world_.messages_before_ring || !sender.is_neighbour(command.peer)) return std::nullopt;
   if (operation.content.size() > wire::PairRing::longest_payload)
     sender.note_long_message(command.peer);
+  if (sender.is_itself(command.peer) && command.protocol == Protocol::automatic &&
+      operation.content.size() > wire::inline_limit && !operation.unmapped &&
+      rings().receiver().take_own(command, operation.content)) {
+    return sender.report_of(command);
+  }
   // A bad buffer may show only at its end.
   const auto copy = [&](std::byte* target, ByteView source) {
     copy_bytes(target, source);
