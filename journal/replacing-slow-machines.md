@@ -35,6 +35,8 @@ Each change is a strike against both machines, which doubles the 5 s, and the sl
 
 The aim was 1.25. Each change took 0.04 to 0.05 s, and all digests were those of the calm run.
 
+Two unpinned teams with spares, each with one heavy rank, shared five cores for 110 s with up to six busy loops that came and went. Neither changed a machine.
+
 `simulate_team --slow --costs --machines 500 --ranks 8` has 50 idle machines, and 50 that become slow at once. Its times are those of [the model](one-message-for-each-machine.md), with shards of no size and no computing.
 
 | | Between machines, for each machine |

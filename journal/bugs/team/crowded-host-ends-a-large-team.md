@@ -21,6 +21,7 @@ No generation was seen to start from too old a step. The team stops, and says wh
 - A team's thread polls every millisecond for as long as a send is unfinished. With that only for 20 ms after each send, the job on two cores still lost live machines, and had no generation after 12 s.
 - That, with the application's thread woken only for a change, and candidates that wait eight times as long. The ballots fell from 132 to 17, and the false losses from 4,290 to 1,978. But those began while there was only one leader, and the team ended as before.
 - [One speaker for each machine](../../one-message-for-each-machine.md), with a thread that sleeps until it has news. The team's threads then had 4% of the core, the agents 42% and the endpoints' watchdogs 27%. The first live machine was lost before any ballot had begun.
+- More patience. With 100 s of it, there was no generation after 54 s. Before the kill, the idle agents already took 56% of the core, and after it 74 to 80%, against at most 7% for the team's threads.
 
 So calming the team is not enough, and the links have to outlast a slow host first.
 
