@@ -126,7 +126,7 @@ def _under_strain(name, pause=f.StopAgentBeforeCopy, **conditions):
     return Plan(name, rounds, machines=3, **conditions)
 
 
-def _lent_cores():
+def _lent_cores(name, **conditions):
     """A rank on every core, so that the faults find agents on cores that ranks have lent them."""
     rounds = [
         [fault(f.KillRank, 0, [1])],
@@ -137,7 +137,7 @@ def _lent_cores():
         [fault(f.StopAgent, 2, [1])],
         [fault(f.Cut, LASTING, [1])],
     ]
-    return Plan("lent-cores", rounds, machines=2, pinned=True, spare_cores=False, appetite=4)
+    return Plan(name, rounds, machines=2, pinned=True, spare_cores=False, appetite=4, **conditions)
 
 
 def neighbours(_random):
@@ -368,7 +368,8 @@ def full(random):
     return [Plan(f"job-{n}", rounds[n::MIXED_JOBS]) for n in range(MIXED_JOBS)] + [
         _first_contact(),
         _under_strain("full-load", client_options=["--pace", 0, *LARGE_BLOCKS], appetite=5),
-        _lent_cores(),
+        _lent_cores("lent-cores"),
+        _lent_cores("offloading-among-ranks", settings=OFFLOADING),
         _under_strain("offloading", client_options=["--pace", 0], settings=OFFLOADING, appetite=5),
         _under_strain("tight-budgets", settings=TIGHT_BUDGETS),
         _under_strain("other-settings", f.StopAgent, settings=OTHER_SETTINGS),
