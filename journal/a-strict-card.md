@@ -39,9 +39,11 @@ Random pauses never met a slice that a card could store in 500 seeds, so faults 
 
 | | Runs | Before | After |
 |---|---|---|---|
-| Plain TCP | 3 | 1.31 (0.88 to 1.40) | 1.06 (1.02 to 1.59) |
+| Plain TCP | 11 | 1.31 (0.88 to 1.85) | 1.28 (1.02 to 1.73) |
 | `infiniband-100` | 5 | 1.28 (1.03 to 1.44) | 1.32 (0.88 to 1.66) |
 | The same with `--allocator` | 7 | 1.55 (1.16 to 1.91) | 1.39 (1.00 to 1.76) |
+
+The plan `profiles` under `infiniband-100` had no violation. On two cores, where it wants five, 0.8% of its transfers were late, and 0.7% before.
 
 On the card there are 6 to 9% more registrations, for rights and freed pages. The peak is the same, and within the budget. On TCP, a slice gains 16 bytes and one call for each megabyte.
 
