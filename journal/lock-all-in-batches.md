@@ -25,7 +25,7 @@ The price is a second round trip in the lock, which the unlock saves again, and 
 
 - **A window's cards** have about 200 B, most of them the same in all. Among over 64 members an allreduce finds the bytes that differ, and only those are gathered. Fetching a card at its first use would end the growth altogether, but in a large tree walk nearly every read is a first, and would wait for its target's thread. That was argued and not built.
 - **A window that is left to `MPI_Finalize`** told every member. It now tells none if all ranks have met there.
-- **`MPI_Alltoallv`** sends no empty block, and an allreduce checks which are empty. Among four ranks on two machines that took a dense call of 8 B from 33 to 50 us, so it begins at five.
+- **`MPI_Alltoallv`** sends no empty block, and an allreduce checks which are empty. That took a dense call of 8 B from 33 to 50 us at 2x2, and from 79 to 107 at 2x4. So it begins above 16 members, a bound that was not tuned.
 - **The agent hears of no communicator's members.** It used them only to watch their machines, which it does for MPI's world anyway. That also took `MPI_Comm_split` at 1x4 from 5.7 to 2.0 times Open MPI's time, as no command wakes the agent.
 
 ## Segments among many members

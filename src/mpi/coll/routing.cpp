@@ -29,7 +29,7 @@ constexpr std::size_t long_allreduce = 128 << 10;
 /// With such an operator and a request, a member gathers all terms if they have at most this
 /// length.
 constexpr std::size_t most_gathered = 1 << 20;
-constexpr int most_in_turns = 4;
+constexpr int most_in_turns = 16;
 
 template <typename Wanted>
 Wanted find(auto... arguments) {
