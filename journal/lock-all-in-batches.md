@@ -46,13 +46,25 @@ The limit is now 128. By arithmetic, the rings from each to each outgrow a rank'
 
 ## Figures
 
-MB on loopback, with the heartbeats of that time, in single runs on four cores.
+MB on loopback, with the heartbeats of that time, in single runs on a quiet host. The first two sizes had eight cores, and the last had 32.
 
-| | 16x8 | 32x8 | 32x8 before |
+| | 16x8 | 32x8 | 64x8 | 64x8 at 39119017, on eight cores |
+|---|---|---|---|---|
+| `MPI_Init` | 1.0 | 3.7 | 12 | 15 |
+| `MPI_Win_create`, the first | 0.4 | 2.1 | 6.4 | 59 |
+| A later one | 0.2 | 0.5 | 2.4 | 52 |
+| `MPI_Win_lock_all` | 0.1 | 0.5 | 0.6 | The agents lost each other. |
+| `MPI_Alltoallv` around a ring | under 0.1 | 0.2 | 0.2 | |
+| `MPI_Finalize`, with two windows left | 0.6 | 2.5 | 7.2 | |
+
+On eight cores, the first window at 64x8 failed in one of two runs, and in the only run of the commit before these changes. On four it always did. Probably the 64 agents missed their heartbeats, as they plainly did on four.
+
+| An agent's MB | 2x128 | 4x128 | 8x128 |
 |---|---|---|---|
-| `MPI_Win_create`, the first | 0.4 | 3.0 | 4.6 |
-| A later one | 0.2 | 0.7 | 1.8 |
-| `MPI_Win_lock_all` | 0.2 | 0.9 | 13 |
-| `MPI_Alltoallv` around a ring | under 0.1 | 0.2 | 11 |
+| After `MPI_Init` | 7.9 | 13 | 41 |
+| Each duplicate | 0.01 | 0.00 | 0.00 |
+| Each split | 0.14 | 0.16, which was 0.85 | 0.36 |
+
+Batches among fewer members gained little: at 4x2, all locks, a put and the unlock took 412 us with them and 484 without, against Open MPI's 60.
 
 **What stands in the way.** `MPI_Init` and the first window each open an endpoint in every rank. Each of those has its agent resolve and enrol every other, and is announced to every machine, as is its leave. That needs one list for a machine in the agent.

@@ -75,3 +75,13 @@ That cliff didn't show in the runs that compared the two, so its gain is argued.
 
 `MPI_Win_flush_local` stays a full flush, and the root of a short `MPI_Ibcast` still waits for arrival. Each is a promise of the manual: without the second, two members that both take themselves for the root could all succeed.
 An access of 8 B to an allocated window takes 0.1 us against 0.03, a third of it in the mutex that it shares with the windows' thread.
+
+The sweep's 280 cases of collectives, communicators and windows were then timed on a host of their own, with the three layouts side by side on eight cores each. These are medians of three alternating runs, over Open MPI's. Rows that no change touches moved by up to a third at 4x2.
+
+| | 1x8 | 2x4 | 4x2 |
+|---|---|---|---|
+| Geometric mean, before and after | 1.13, 1.11 | 1.41, 1.31 | 1.66, 1.36 |
+| Cases over twice | 65, 54 | 79, 62 | 96, 63 |
+
+The worst that are left: an allreduce in each of 64 groups at 1x8 takes 10 times, as only 24 have a segment. A scatter of 670 KB there takes 12 to 15 times, and its profile is mostly page faults, probably the first touches of each new root's pool.
+`MPI_Win_lock_all` between machines takes 3 to 7 times, and accesses of several MB two to three.

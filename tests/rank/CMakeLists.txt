@@ -115,6 +115,7 @@ foreach(machines 1 2)
 endforeach()
 if(NOT ORRERY_SANITIZERS)
   full_conformance(segments Segments* 1 5)
+  conformance(segments.many Segments.RoundSums* LAUNCH --machines 1 --ranks-per-machine 72)
 endif()
 conformance(polling.blocks Staging*None:Messages.ArriveExactly* LAUNCH --machines 2 --ranks-per-machine 2 --poll)
 conformance(polling.unchecked_blocks Staging*None:Messages.ArriveExactly* LAUNCH --machines 2 --ranks-per-machine 2 --poll
