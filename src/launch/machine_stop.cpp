@@ -175,6 +175,7 @@ void Machine::wind_down() {
 void Machine::explain_stop() const {
   // A hub gives the reason once, however many of its launcher's machines fail.
   const bool hub_explains = plan_.hosts_meeting() && (!hub_is_gone_ || stops_at_failure());
+  if (plan_.options.attempt && plan_.machines_on_host() > 1) return;
   if (interruption_ == 0 && !hub_explains) report(cause_of_stop_ + "; stopping the job");
 }
 

@@ -50,7 +50,7 @@ TEST(Roll, NoAttemptBeginsWhileAnEarlierMayRun) {
   roll[1].runs = 1;
   EXPECT_EQ(rule_on(roll, 1).step, stop);
   roll[1].runs = 0;
-  for (RollEntry& entry : roll) entry.leases_are_over = 0;
+  roll[2].leases_are_over = 0;
   EXPECT_EQ(rule_on(roll, 2).step, wait);
 }
 

@@ -64,7 +64,7 @@ Ruling rule_on(std::span<const RollEntry> roll, std::uint32_t generation) {
   const bool runs = std::ranges::any_of(roll, &RollEntry::runs);
   if (ruling.outcome >= 0) return take(runs && ruling.outcome == 0 ? wait : end);
   if (runs) return take(has_failed || ruling.lacks_a_machine ? stop : wait);
-  if (std::ranges::none_of(roll, &RollEntry::leases_are_over)) return take(wait);
+  if (!std::ranges::all_of(roll, &RollEntry::leases_are_over)) return take(wait);
   // With every steward still in its generation, no machine is to blame.
   if (generation == course.generation) --course.reruns_left;
   if (course.reruns_left < 0 || course.places == 0 || std::ssize(roll) < course.places) {

@@ -1,4 +1,4 @@
-// What the stewards of a job under `--on-failure rerun` tell each other several times a second, and
+// What the stewards of a job under `--on-failure rerun` tell each other again and again, and
 // what follows from it. All read the same roll in the same way, so none has to give orders.
 #pragma once
 
@@ -23,7 +23,7 @@ struct Course {
 struct RollEntry {
   static constexpr std::int16_t none = -1;
 
-  std::uint64_t nonce = 0;  ///< Names the process. An attempt's secret depends on its first's.
+  std::uint64_t nonce = 0;  ///< The secret of an attempt depends on that of its first place.
   Course course;
   std::int32_t machine = 0;
   std::int32_t place = none;     ///< In `course.attempt`.
@@ -33,7 +33,7 @@ struct RollEntry {
   std::uint8_t slowness = 0;     ///< In tenths of its time, over all that it has worked.
   std::uint8_t runs = 0;         ///< Whether any process of an attempt is left.
   std::uint8_t has_failed = 0;
-  /// Whether the leases of all earlier generations have run out. One steward's word is enough.
+  /// Whether the leases of all earlier generations are known here to have run out.
   std::uint8_t leases_are_over = 0;
   std::array<std::uint8_t, 2> unused{};
 };

@@ -2,8 +2,6 @@
 
 #include <sys/prctl.h>
 
-#include <set>
-
 #include "core/laggards/laggards.hpp"
 #include "launch/children.hpp"
 #include "launch/output.hpp"
@@ -18,8 +16,9 @@
 namespace orrery::launch {
 namespace {
 
+/// It is twice as long while an attempt runs well, as each call takes time from the ranks.
 constexpr TimeLimit roll_interval = 100ms + at_most(150ms);
-constexpr int rolls_per_comparison = 12;
+constexpr int rolls_per_comparison = 6;
 
 int number_in(const char* variable) {
   return std::stoi(bootstrap::read_variable(variable).value());
@@ -64,40 +63,40 @@ class Steward {
   }
 
  private:
-  /// A steward's lease counts from the start of its call before the last that has succeeded. Every
-  /// other steward of that generation has begun a call since then. So all leases of earlier
-  /// generations date from before this one's last call in the previous, if it was in that.
-  /// Those of the previous don't matter if all its stewards are here to say what they run.
+  /// A call grants a lease from the start of the call before, and every other steward has begun a
+  /// call since then. So a steward knows when all leases end, unless it has missed a generation.
+  /// None is granted for an attempt that lacks a machine, so further generations cost no time.
   void serve(Generation& generation) {
-    std::set<std::uint64_t> earlier_company = std::exchange(company_, {});
-    if (generation.number() != std::exchange(generation_, generation.number()) + 1) {
-      called_at_ = Clock::now();
-      earlier_company.clear();
-    }
+    if (generation.number() != std::exchange(generation_, generation.number()) + 1)
+      granted_at_ = Clock::now();
     const Duration time_to_die = 500ms + attempt_lease / 100;
-    const Instant earlier_end =
-        std::exchange(leases_end_, called_at_ + attempt_lease + time_to_die);
+    const Instant leases_end = granted_at_ + attempt_lease + time_to_die;
     const Group group = generation.group();
+    if (options_.verbose && group.rank() == Rank{0})
+      report(
+          fmt::format("generation {} of the stewards has {} machines", generation_, group.size()));
     std::vector<RollEntry> roll(group.size());
+    Ruling ruling;
+    Instant called_at;
     for (int calls = 0;; ++calls) {
-      const Instant before = std::exchange(called_at_, Clock::now());
+      const Instant before = std::exchange(called_at, Clock::now());
       attempt_.describe(own_);
-      own_.leases_are_over = called_at_ >= leases_end_;
+      own_.leases_are_over =
+          called_at >= leases_end || std::ranges::any_of(roll, &RollEntry::leases_are_over);
+      if (calls > 0 && (own_.leases_are_over || !ruling.lacks_a_machine)) granted_at_ = called_at;
       if (!group.allgather(bytes_of(own_), std::span(roll))) return;
-      if (calls == 0) {
-        for (const RollEntry& entry : roll) company_.insert(entry.nonce);
-        if (!earlier_company.empty() && std::ranges::includes(company_, earlier_company))
-          leases_end_ = earlier_end;
-        continue;
-      }
-      attempt_.renew_lease(before + attempt_lease);
-      const Ruling ruling = rule_on(roll, generation_);
+      ruling = rule_on(roll, generation_);
+      if (calls == 0) continue;
+      if (!ruling.lacks_a_machine || ruling.step == Ruling::Step::begin)
+        attempt_.renew_lease(before + attempt_lease);
       follow(ruling, roll, group.rank().value);
       if (ruling.step == Ruling::Step::end && ruling.outcome == 0) return (void)generation.finish();
       if (calls % rolls_per_comparison == 0 && std::ssize(roll) > ruling.course.places &&
           !compare_paces(group, roll))
         return;
-      std::this_thread::sleep_for(roll_interval.get());
+      const bool is_calm =
+          ruling.step == Ruling::Step::wait && std::ranges::any_of(roll, &RollEntry::runs);
+      std::this_thread::sleep_for((is_calm ? 2 : 1) * roll_interval.get());
     }
   }
 
@@ -185,9 +184,7 @@ class Steward {
   Attempt attempt_;
   Descriptor meeting_point_;
   std::uint32_t generation_ = 0;
-  std::set<std::uint64_t> company_;  ///< The nonces of this generation, once they are known.
-  Instant leases_end_;
-  Instant called_at_ = Instant::min();
+  Instant granted_at_ = Instant::min();  ///< No lease dates from later.
   double lost_shares_ = 0;
   int comparisons_ = 0;
 };
