@@ -35,7 +35,8 @@ struct RollEntry {
   std::uint8_t has_failed = 0;
   /// Whether the leases of all earlier generations are known here to have run out.
   std::uint8_t leases_are_over = 0;
-  std::array<std::uint8_t, 2> unused{};
+  std::uint8_t is_founder = 0;  ///< Whether it is its machine's first steward.
+  std::uint8_t unused = 0;
 };
 
 struct Ruling {

@@ -43,6 +43,7 @@ class Steward {
       own_.course = {.places = options.machines - options.spare_machines,
                      .ranks_per_machine = options.ranks_per_machine,
                      .reruns_left = options.reruns};
+      own_.is_founder = 1;
     }
   }
 
@@ -50,7 +51,7 @@ class Steward {
     forget_settings_of_program();
     ::setenv(wire::team_stateless_variable, "1", 1);
     or_exit(start_thread([this] { attempt_.watch(); })).detach();
-    auto team = or_exit(Team::join({.slots = number_in(bootstrap::variable::size),
+    auto team = or_exit(Team::join({.slots = machines_,
                                     .fewest_slots = std::max(own_.course.places, 1),
                                     .copies = 1,
                                     .patience = from_seconds(options_.meeting_seconds)})
@@ -81,8 +82,10 @@ class Steward {
     for (int calls = 0;; ++calls) {
       const Instant before = std::exchange(called_at, Clock::now());
       attempt_.describe(own_);
-      own_.leases_are_over =
-          called_at >= leases_end || std::ranges::any_of(roll, &RollEntry::leases_are_over);
+      // If every founder is here to say what it runs, no lease matters.
+      own_.leases_are_over = called_at >= leases_end ||
+                             std::ranges::any_of(roll, &RollEntry::leases_are_over) ||
+                             std::ranges::count(roll, 1, &RollEntry::is_founder) == machines_;
       if (calls > 0 && (own_.leases_are_over || !ruling.lacks_a_machine)) granted_at_ = called_at;
       if (!group.allgather(bytes_of(own_), std::span(roll))) return;
       ruling = rule_on(roll, generation_);
@@ -178,6 +181,7 @@ class Steward {
 
   const Options& options_;
   const Secret job_secret_{bootstrap::read_variable(Secret::variable).value()};
+  const int machines_ = number_in(bootstrap::variable::size);
   Secret attempt_secret_;
   RollEntry own_{.nonce = random_value<std::uint64_t>(),
                  .machine = number_in(bootstrap::variable::machine)};

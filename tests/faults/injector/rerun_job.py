@@ -107,10 +107,13 @@ def reruns(_random):
         (True, [fault(f.StopMachine, LONG, [0])]),
         (True, [fault(f.CutInbound, LONG, [1])]),
     ]
+    # The machine returns while the others wait for its lease to end.
+    brief = [(True, [fault(f.Cut, seconds, [0])]) for seconds in (6, 7)]
     no_quorum = [(True, [fault(f.LosePowerForGood, [machine]) for machine in (0, 1)])]
     return [
         _plan("deaths", 4, 1, deaths),
         _plan("cuts", 5, 3, cuts, ["stubborn"], least_seconds=1),
+        _plan("brief-cuts", 3, 0, brief, least_seconds=1),
         _plan("pauses", 3, 1, pauses, ["stubborn"], least_seconds=1),
         _plan("no-quorum", 3, 2, no_quorum, stops_with="too few machines"),
     ]
