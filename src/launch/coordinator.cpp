@@ -141,7 +141,7 @@ void Coordinator::close_hub() {
   await_hub(Link::patience_after_reset, [this] { return !hub_->has_local_links(); });
   hub_->say_goodbye(status() == 0);
   // The job is over, so a signal has nothing else to end than this wait.
-  await_hub(patience_for_last_words(interrupted_),
+  await_hub(patience_for_last_words(plan_, interrupted_),
             [this, before = interrupted_] { return hub_->flushed() || interrupted_ != before; });
 }
 

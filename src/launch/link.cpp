@@ -95,7 +95,9 @@ Frame encode(const Message& message) {
   return frame;
 }
 
-Duration patience_for_last_words(bool in_a_hurry) {
+Duration patience_for_last_words(const JobPlan& plan, bool in_a_hurry) {
+  // Stewards know the job's status without the hub.
+  if (plan.runs_stewards()) return exit_patience;
   return in_a_hurry ? Link::patience_after_reset : Link::silence_limit;
 }
 

@@ -149,6 +149,6 @@ class Link {
 
 /// How long a launcher waits for its last words to be heard. Unless it is in a hurry, that is for
 /// as long as a link may be silent.
-Duration patience_for_last_words(bool in_a_hurry);
+Duration patience_for_last_words(const JobPlan& plan, bool in_a_hurry);
 
 }  // namespace orrery::launch

@@ -70,7 +70,7 @@ void Machine::run() {
   over_ = true;
   const int status = conclude();
   const bool in_a_hurry = interrupted_ || hub_is_replaced_;
-  if (seat_.hub) seat_.hub->say_goodbye(patience_for_last_words(in_a_hurry));
+  if (seat_.hub) seat_.hub->say_goodbye(patience_for_last_words(plan_, in_a_hurry));
   const bool was_interrupted = interrupted_;
   flush_output();
   loop_.run_until(

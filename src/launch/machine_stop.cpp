@@ -119,7 +119,8 @@ void Machine::suspect_ending_agent() {
 /// belongs to a start that has been replaced.
 void Machine::review_passing_stop_on(Duration spent) {
   const bool frozen = agent_.silence() > frozen_agent_time;
-  const bool may_succeed = frozen || agent_.stop_order().status != 0;
+  // A steward that is not reached in time has no quorum left.
+  const bool may_succeed = !plan_.runs_stewards() && (frozen || agent_.stop_order().status != 0);
   passes_stop_on_ = is_passing_stop_on() && may_succeed && spent < longest_passing_on;
   if (!passes_stop_on_) return;
   if (frozen) agent_.signal(SIGKILL);
@@ -130,6 +131,8 @@ void Machine::review_passing_stop_on(Duration spent) {
 void Machine::interrupt(int number) {
   if (clock_.is_suspended()) resume();
   if (!std::exchange(interrupted_, true) && state_ != State::stopping) {
+    // The stewards can't tell each other while they wait for a silent machine.
+    if (plan_.runs_stewards()) pass_stop_on(exit_status::of_signal(number));
     state_ = State::stopping;
     const Failure failure{exit_status::of_signal(number),
                           plan_.options.attempt

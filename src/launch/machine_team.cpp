@@ -33,11 +33,14 @@ void Machine::introduce_team(const RankProcess& rank, bootstrap::Environment& en
 }
 
 void Machine::on_abort(const wire::AbortNote& note) {
-  const Failure last{note.code,
-                     fmt::format("the last attempt has ended with status {}", note.code)};
-  fail(plan_.runs_stewards() ? last : aborted_by(note.rank, note.code));
-  // Its exit is no further failure.
   const auto rank = std::ranges::find(ranks_, note.rank, &RankProcess::rank);
+  if (!plan_.runs_stewards()) {
+    fail(aborted_by(note.rank, note.code));
+  } else if (!ranks_.front().asked) {
+    // A steward takes any SIGTERM for the user's, also that for a straggler.
+    fail({note.code, fmt::format("the last attempt has ended with status {}", note.code)});
+  }
+  // Its exit is no further failure.
   if (rank != ranks_.end()) ask_to_end(*rank, SIGTERM);
 }
 

@@ -126,6 +126,18 @@ TEST(Rerun, AnMpiProgramOutlivesTheFirstSimulatedMachine) {
   EXPECT_EQ(job.output(), "finished 1 steps with the sum 3\n");
 }
 
+TEST(Rerun, EachAttemptReadsAFileOfInputAnewAndNoneFollowsALostReader) {
+  const Scratch scratch;
+  std::ofstream(scratch / "input") << "deck\n";
+  Command job(shell(fmt::format(
+      R"({0} run --on-failure rerun --reruns 1 -- sh -c 'cat; exit 3' < {1}
+         {0} run --on-failure rerun -- yes | head -1)",
+      ORRERY_COMMAND, scratch / "input")));
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.output(), "deck\ndeck\ny\n");
+  EXPECT_THAT(find_all(job.errors(), "(starting attempt)"), SizeIs(1));
+}
+
 TEST(Rerun, AKilledLauncherLeavesNothing) {
   Command job(orrery_run("--machines 2 --on-failure rerun",
                          shell("echo in $OMPI_MCA_osc_sm_backing_directory; exec sleep 600")));

@@ -1,6 +1,7 @@
 #include "launch/rerun/attempt.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
 
 #include "launch/children.hpp"
 #include "launch/link.hpp"
@@ -66,7 +67,9 @@ void Attempt::bury(std::optional<int> status) {
   notes_ = {};
   has_failed_ = status != 0;
   if (status) last_note_.failure = static_cast<std::uint16_t>(*status);
-  if (status == 0 && outcome_ < 0) outcome_ = 0;
+  // Once the reader has left, every attempt would fail.
+  pollfd output{STDOUT_FILENO};
+  if (status && outcome_ < 0 && (status == 0 || ::poll(&output, 1, 0) > 0)) outcome_ = *status;
 }
 
 void Attempt::start(Assignment assignment, const std::string& phrase) {
@@ -75,6 +78,7 @@ void Attempt::start(Assignment assignment, const std::string& phrase) {
   has_failed_ = was_asked_to_end_ = false;
   kill_at_ = Instant::max();
   if (outcome_ >= 0) return;
+  if (assignment.place == 0) ::lseek(STDIN_FILENO, input_offset_, SEEK_SET);
   const auto launcher = create_pipe(O_NONBLOCK).and_then([&](PipeEnds notes) {
     notes_ = std::move(notes.read);
     assignment.part.notes = notes.write.get();

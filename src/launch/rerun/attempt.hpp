@@ -48,6 +48,10 @@ class Attempt {
   const bootstrap::Environment environment_ = bootstrap::Environment::of_this_process();
   const std::filesystem::path program_ = own_program();
   const std::filesystem::path folder_;
+  /// Where each attempt begins to read, if the standard input is a file.
+  const off_t input_offset_ = environment_.find(bootstrap::variable::restarted) == "1"
+                                  ? 0
+                                  : ::lseek(STDIN_FILENO, 0, SEEK_CUR);
 
   std::mutex mutex_;
   pid_t launcher_ = 0;
