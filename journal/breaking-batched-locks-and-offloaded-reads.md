@@ -10,7 +10,7 @@ A rank of machine 2 that calls `MPI_Win_lock_all` a second later gets `MPI_ERR_O
 By docs/mpi.md, a call fails if it needs a lost rank, and then for good.
 
 `LockBroker::resign` fails all who wait, on purpose: if they asked for themselves, they might meet the same cut and have their error late. See [the design](lock-all-in-batches.md).
-So a fix has to let those callers watch the rank that the broker misses while they wait. It is not fixed. The open case is `mpi-cut-at-the-broker-fails-a-bystanders-lock-all`.
+So a fix has to let those callers watch the rank that the broker misses while they wait. They now do. The case is `mpi-cut-at-the-broker-fails-a-bystanders-lock-all`.
 
 ## What held
 

@@ -17,7 +17,8 @@ The call promises to hold every lock when it returns, so somebody has to ask eve
 
 A batch never waits for a lock, so the rules against deadlocks and starvation stay where they were: if one lock is busy, the callers ask for themselves, at the old cost.
 The members travel as 1,024 bits, whatever the window's size. Naming too many is safe, since a rank that holds nothing answers a recall at once.
-A broker that loses a member fails those who wait. If they began again by themselves, they could meet the same cut, and have their error only after 7 s.
+A broker that loses a member lets those who wait begin again by themselves. They could meet the same cut, and have their error only after 7 s, so each tries its own paths once it has waited for half a second.
+Failing them instead [gave bystanders an error](bugs/mpi/mpi-cut-at-the-broker-fails-a-bystanders-lock-all.md).
 
 The price is a second round trip in the lock, which the unlock saves again, and a quarter of a second for an exclusive request behind a silent broker or caller. Callers that come one by one still cost a message for each target each.
 

@@ -4,5 +4,8 @@
 
 **Cause.** When the broker loses a member, `LockBroker::resign` fails all callers who wait. It can't tell which of them are behind the same cut. Those would have their error only after 7 s if they began again by themselves.
 
-**Why it is open.** The broker could answer `busy` if a caller that had waited for half a second tried the other machines itself, so that its own 5 s ran meanwhile. This is argued, and was not built.
-A record to each rank would bring back the square in just the large, busy jobs whose batches take that long. So it needs one for each machine, and a measurement at size.
+**Fix.** The broker answers `busy`. A caller that has waited for half a second sends each member a record, so that its own 5 s run meanwhile.
+
+**Cost.** A batch that takes over half a second brings back a message for each pair, as there was before batches. One for each machine would do. That was not measured at size.
+
+**Test.** The case of this name. It also cuts the caller off from the same machine, and times its error.

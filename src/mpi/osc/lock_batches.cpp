@@ -15,7 +15,7 @@ std::size_t bit_of(std::size_t rank, const Roster& roster) {
 
 void LockBroker::join(int caller) {
   waiting_.push_back(caller);
-  has_resigned_ ? reject(waiting_, Verdict::busy) : begin_batch();
+  has_resigned_ ? reject(waiting_) : begin_batch();
 }
 
 void LockBroker::begin_batch() {
@@ -42,7 +42,7 @@ void LockBroker::take_verdict(Verdict verdict) {
 void LockBroker::end_batch() {
   if (worst_ != Verdict::granted) {
     unshare(latest_);
-    return reject(forming_, worst_);
+    return reject(forming_);
   }
   holders_[latest_] = forming_.size();
   for (const int caller : std::exchange(forming_, {}))
@@ -56,17 +56,16 @@ void LockBroker::leave(BatchNumber batch) {
   unshare(batch);
 }
 
-/// If those who wait began again by themselves, they might meet the same cut, and fail too late.
 void LockBroker::resign() {
   has_resigned_ = true;
-  worst_ = Verdict::failed;
+  worst_ = Verdict::busy;
   if (!forming_.empty()) end_batch();
-  reject(waiting_, Verdict::failed);
+  reject(waiting_);
 }
 
-void LockBroker::reject(std::vector<int>& callers, Verdict verdict) {
+void LockBroker::reject(std::vector<int>& callers) {
   for (const int caller : std::exchange(callers, {}))
-    roster_.tell_why(caller, {.kind = Kind::rejection, .detail = static_cast<int>(verdict)});
+    roster_.tell(caller, {.kind = Kind::rejection});
 }
 
 void LockBroker::unshare(BatchNumber batch) {

@@ -36,13 +36,13 @@ class LockBroker {
   /// A target's, on the batch that is being formed.
   void take_verdict(Verdict verdict);
   void leave(BatchNumber batch);
-  /// After the loss of any member. Those who wait fail, and later callers ask for themselves.
+  /// After the loss of any member. All callers then ask for themselves, as they may still reach it.
   void resign();
 
  private:
   void begin_batch();
   void end_batch();
-  void reject(std::vector<int>& callers, Verdict verdict);
+  void reject(std::vector<int>& callers);
   void unshare(BatchNumber batch);
 
   Roster& roster_;

@@ -2,6 +2,7 @@
 // it guards loads and stores too, and no access ever has to wait at its target.
 #include <algorithm>
 
+#include "base/error_deadline.hpp"
 #include "mpi/osc/window.hpp"
 
 namespace orrery::mpi::osc {
@@ -9,6 +10,9 @@ namespace {
 
 /// With fewer members beyond its neighbours, a rank is quicker if it asks them all by itself.
 constexpr int fewest_for_batch = 8;
+/// A broker that takes longer may be waiting at a cut. The caller then tries its own paths, or it
+/// could meet the same cut only after its rejection, and have its error too late.
+constexpr TimeLimit patience_with_broker = at_most(500ms);
 
 }  // namespace
 
@@ -58,9 +62,17 @@ int Window::lock_all(int assertions) {
 Verdict Window::try_to_join_batch(Lock& held) {
   seat_ = Seat{};
   roster_.tell(LockBroker::rank, {.kind = Kind::join});
+  auto probes_at = Clock::now() + patience_with_broker.get();
   service_.await_program(
       held, wire::WindowWait::lock, [] { return any_source; },
-      [&] { return seat_->verdict || !first_loss_.empty(); });
+      [&] {
+        if (Clock::now() >= probes_at) {
+          probes_at = Clock::time_point::max();
+          for (int rank = 0; rank < roster_.size(); ++rank)
+            roster_.tell(rank, {.kind = Kind::nudge});
+        }
+        return seat_->verdict || !first_loss_.empty();
+      });
   opal_atomic_mb();
   const Verdict verdict = seat_->verdict.value_or(Verdict::failed);
   if (verdict != Verdict::granted) give_seat_up();
@@ -101,8 +113,7 @@ void Window::take_batch_record(const Record& record, Body body) {
     seat_->verdict = Verdict::granted;
     seat_->batch = batch;
   } else if (record.kind == Kind::rejection && seat_) {
-    seat_->verdict = static_cast<Verdict>(record.detail);
-    if (seat_->verdict == Verdict::failed) roster_.take_blame(body);
+    seat_->verdict = Verdict::busy;
   } else if (record.kind == Kind::leave) {
     broker_.leave(batch);
   } else if (record.kind == Kind::unshare) {

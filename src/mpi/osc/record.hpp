@@ -38,7 +38,7 @@ enum class Kind : std::uint8_t {
   share,   ///< The payload is a `Cover`.
   shared,  ///< `detail` is a `Verdict`.
   admission,
-  rejection,  ///< `detail` is a `Verdict`, and the payload may be a `Blame`.
+  rejection,
   leave,
   unshare,
   recall,

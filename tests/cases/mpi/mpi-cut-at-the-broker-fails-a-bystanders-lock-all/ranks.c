@@ -1,4 +1,5 @@
 // ranks BYSTANDER FILE: once the file exists, that rank takes all locks twice.
+// The last rank tries once.
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -23,6 +24,15 @@ int main(int count, char** arguments) {
     while (access(arguments[2], F_OK) != 0) usleep(10000);
     const int first = lock_and_unlock(window);
     printf("outcomes %d %d\n", first, lock_and_unlock(window));
+    fflush(stdout);
+  }
+  int size = 0;
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  if (rank == size - 1) {
+    while (access(arguments[2], F_OK) != 0) usleep(10000);
+    const double start = MPI_Wtime();
+    const int has_succeeded = lock_and_unlock(window);
+    printf("last %d %.0f\n", has_succeeded, 1000 * (MPI_Wtime() - start));
     fflush(stdout);
   }
   pause();
