@@ -26,6 +26,7 @@ await_lines outcomes 1
 read -r _ first second < <(grep outcomes "$work/said")
 ((second)) || cannot "the second call failed too"
 ((first)) || broken "the first call failed at a rank that had lost nobody, and the second succeeded"
+[ -z "${CONTROL:-}" ] || held "both calls succeeded"
 await_lines last 1
 read -r _ has_succeeded ms < <(grep last "$work/said")
 ((!has_succeeded && ms <= 5000)) || broken "behind the cut, the call gave $has_succeeded after $ms ms"
