@@ -32,3 +32,8 @@ A review by reading found three gaps, which have no case yet. A witness that ran
 And one datagram from a lost or restarted machine cancels a true suspension, so that the waker gives up sound peers as it did before. The simulation's check first granted whatever an agent had left out, if any other pause overlapped. It now grants no more than the overlap.
 
 That stricter check failed seed 289 of `--pairs` at once. The sleeper's socket had been full, so the pings of a witness that ran for 2.3 s were lost, and the witness was paused when it was asked. An agent whose socket has filled up now leaves nothing out.
+
+## A zombie that wakes beside a paused machine
+
+The simulation's check and the contract disagree here, in two of some 12,000 seeds of `--direct`. A machine is paused, replaced, and wakes just while the only other that it watches is paused.
+Nobody has written to it, so it leaves out its whole pause, as the contract says. The check allows only the time for which both were paused, and finds its errors late. It is not settled which of the two should change.

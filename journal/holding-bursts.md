@@ -77,3 +77,8 @@ With the first mended, both commits made the same 67,000 `sendmsg` calls in 150 
 | and all of those but the second | 14.2, 14.0, 14.2 | 0.032, 0.030, 0.032 |
 
 The balance had a flaw of its own. While nothing was held, the writes of a burst counted as its delay. So where a write takes over 4 us, a burst of eight never earned any credit. The time in those posts is now left out.
+
+With both mended, in six runs of each in turn, the short step took 14.1 to 14.7 ms, with a median of 14.4, against 14.1 to 14.2 for 39119017. Other CPU was 0.031 to 0.035 s, against 0.031 to 0.032. So about 2% is left, whose cause was not found.
+The full step took 493, 487 and 494 ms, against 505, 491 and 492.
+
+A long message to oneself is now copied once, into its waiting receive. That was not timed by itself. 52 KB still takes 2.4 to 3.1 times Open MPI's time.

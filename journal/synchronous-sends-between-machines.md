@@ -46,11 +46,12 @@ On a quiet 32-core EPYC virtual machine, with two runs of each in turn:
 | 16 | 409, 426 | 149, 194 |
 | 16 by `MPI_Isend`, within one | 192, 213 | 159, 157 |
 
+Three later runs of 16 messages, on the commit that landed, took 888 to 1,009 between machines against 1,677 to 1,859, and 460 to 656 within one against 188 to 204.
 A lone `MPI_Ssend` of 8 B or 6 KB between machines takes Open MPI's time there.
 
 ## What stands in the way
 
-**Within a machine the threads miss their target, at 2.5 to 3.5 times.** Their messages take two turns of the agent, each a loan of a core.
+**Within a machine the threads miss their target, at 2.2 to 3.6 times.** Their messages take two turns of the agent, each a loan of a core.
 They need an offer that outlasts its post. That was designed and not built. The receiver would have to keep offers that have no receive, judge them out of order, and show them to probes, or the agent would have to repeat them for a stopped sender, and it maps no ring.
 The same would serve a receiver that probes: a sparse exchange by `MPI_Issend` and `MPI_Iprobe` takes 15 to 33 times Open MPI's time within a machine, and five times between two.
 

@@ -232,7 +232,7 @@ def _short_cuts():
         [fault(f.StopAgent, 2, [0]), fault(f.KillRank, 0, [2], delay=0.5)],
         [fault(f.KillAgent, 0, [1])],
     ]
-    options = ["--to-itself", "--pace", 0, "--block-bytes", 16 << 10]
+    options = ["--to-itself", "--pace", 0, "--block-bytes", 64 << 10]
     return Plan("short-cuts", rounds, machines=2, client_options=options, pinned=True, spare_cores=False, appetite=4)
 
 
