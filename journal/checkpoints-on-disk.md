@@ -14,7 +14,7 @@ alternated with two `dd bs=1M conv=fsync` of the same size, which took 0.9 to 2.
 | The same with 32 MB, while the load doubled | 1.9 to 6.2 s | 0.8 s or more |
 
 That is two thirds of the plain rate, and as much as `dd oflag=direct` got (1.8 to 2.2 s). A save every ten minutes costs 0.1%. The first save of a process also takes its pages, for 1 s more, and so has half of the plain rate.
-Huge pages made that call slower here, at 2 to 3 s, and were dropped. With two copies in memory and the first writer, a save cost 1.5 to 7.2 s, against 1.5 to 5.0 s with no folder.
+Huge pages made that call slower here, at 2 to 3 s, and were dropped. With two copies in memory, a save cost 0.8 to 4.3 s (1.5 to 7.2 s with the first writer), against 1.5 to 5.0 s with no folder.
 A rank with no copies peaked at 2.01 GB, after a resume and two saves. NFS and Lustre were not at hand, so all that is said of them is argued.
 
 ## Choices, all argued

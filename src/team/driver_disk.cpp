@@ -13,6 +13,8 @@ using rank::error;
 
 /// A job that is being stopped starts no process again, so its team may never have another view.
 constexpr Duration longest_recovery = 3s;
+/// How far apart a SIGTERM to the job may reach its processes.
+constexpr Duration signal_spread = 2s;
 
 std::string checkpoint_folder() {
   const char* path = std::getenv(wire::team_folder_variable);
@@ -183,8 +185,13 @@ void Driver::await_disk(const View& view, Instant deadline, Lock& lock) {
 
 void Driver::await_disk_for_grace(const View* view) {
   Lock lock(mutex_);
-  if (const auto crew = crew_)
-    await_disk(view != nullptr ? *view : crew->view(), Clock::now() + grace_, lock);
+  const auto crew = crew_;
+  if (!crew) return;
+  const Instant now = Clock::now();
+  // A program that only gives up its generation holds up the others until the revocation.
+  if (view != nullptr) await_disk(*view, now + std::min(grace_, signal_spread), lock);
+  if (view != nullptr && !is_in_grace_) return;
+  await_disk(view != nullptr ? *view : crew->view(), now + grace_, lock);
 }
 
 void Driver::await_last_write(Attempt& attempt) {

@@ -416,6 +416,11 @@ class Signals(FolderTest):
         os.kill(job.victim, signal.SIGKILL)
         self.assertIn("has not reached", job.ends(137).text)
 
+    def test_with_no_signal_a_dropped_generation_does_not_wait_for_the_grace(self):
+        job = Job(self, "give_up=1", options=["--grace", "100"], fault="0 mkdir step- hang")
+        job.until(lambda: "generation 2 starts" in job.text).mend()
+        job.goes_on().finish()
+
     def test_a_hung_disk_puts_it_off_only_for_the_grace(self):
         options = [*RECOVER, "--grace", "0.5"]
         job = Job(self, options=options, fault="1 fsync shard- hang")

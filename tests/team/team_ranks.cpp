@@ -176,6 +176,7 @@ Result<> attempt(Generation& generation) {
     auto saved =
         generation.save(label, std::span<const std::uint64_t>(overflows ? too_many : cells));
     if (!saved) return saved;
+    if (arguments.contains("give_up") && generation.number() == 1 && rank_in_job() == 1) return {};
     if (has_been_warned) {
       say("rank {} exits after saving step {}", rank_in_job(), step);
       std::exit(0);
