@@ -46,7 +46,8 @@ void on_signal(int /*number*/) {
 }
 
 /// The caller may be a handler that has interrupted the library, so it takes no lock itself.
-void put_off_exit() {
+/// It comes after the program's own destructors and exit handlers, which may still use the team.
+[[gnu::destructor]] void put_off_exit() {
   if (owner != ::getpid()) return;
   is_exiting = true;
   ::sem_post(&woken);
@@ -84,7 +85,6 @@ Outcome<> Reprieve::start(std::function<void(bool)> use, std::function<void()> b
   return thread_.start("orrery-reprieve", body).map([] {
     owner = ::getpid();
     awaits_signal = true;
-    std::atexit(put_off_exit);
   });
 }
 
