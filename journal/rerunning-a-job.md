@@ -52,3 +52,6 @@ On three cores of a busy host, with machines in network namespaces. From the fau
 - A machine on which ranks keep crashing is not avoided. A spare's pace is unknown until it has worked.
 - An abort ends only the attempt, since MPI's default handler aborts on a loss too.
 - If a machine is lost between the program's success and the stewards' finish, and no spare is left, the status is 1.
+- **500 launchers have not been shown.** On three shared cores, the stewards of 500 simulated machines never formed their team, and took minutes to end. Of two runs of 100, one recovered in 10.7 s, and one found no
+  quorum, as in the open case `crowded-host-ends-a-large-team`.
+- A steward that misses a generation counts a whole lease from then, unless every founder is there. A machine that rejoins just after a loss can so double the wait.

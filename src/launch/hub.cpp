@@ -265,6 +265,9 @@ void Hub::seat(Member& member, ByteView body) {
       require_equal(join->settings, fmt::format("on machine {}", join->agent_id.machine.value),
                     plan_.settings, "on machine 0");
   if (!equal) return stop({exit_status::bad_usage, equal.error()});
+  if ((join->runs_steward != 0) != plan_.runs_stewards())
+    return stop(
+        {exit_status::bad_usage, "only some machines were started with --on-failure rerun"});
   // An earlier start that has lost its connection gives way.
   if (Member* earlier = seats_[join->agent_id.machine.value]) earlier->link->end();
   member.join = *join;

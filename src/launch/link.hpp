@@ -57,7 +57,7 @@ struct Join {
   SharedSettings settings;
   /// Where the agent could listen instead, in the other family. The port is 0 if nowhere.
   wire::NetworkAddress alternative;
-  std::uint16_t unused = 0;
+  std::uint16_t runs_steward = 0;
 };
 
 /// An encoded message, shared by all the links that it goes out on.

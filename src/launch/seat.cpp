@@ -127,10 +127,12 @@ tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine,
   auto opened = open_post(plan, machine, reachable);
   if (!opened) return failed(opened.error());
   auto alternative = open_alternative(plan, machine, reachable);
-  const Join join{
-      opened->second, static_cast<std::uint32_t>(plan.options.machines),
-      static_cast<std::uint32_t>(plan.options.ranks_per_machine), plan.settings,
-      alternative ? alternative->new_agent_id(machine).address : wire::NetworkAddress{}};
+  const Join join{opened->second,
+                  static_cast<std::uint32_t>(plan.options.machines),
+                  static_cast<std::uint32_t>(plan.options.ranks_per_machine),
+                  plan.settings,
+                  alternative ? alternative->new_agent_id(machine).address : wire::NetworkAddress{},
+                  plan.runs_stewards()};
   (*hub)->send(
       {.kind = Message::Kind::join, .body = {bytes_of(join).begin(), bytes_of(join).end()}});
 
