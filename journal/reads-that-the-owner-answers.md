@@ -1,0 +1,51 @@
+# Reads that the owner answers
+
+**Decision.** A read of up to 64 KB is asked of its owner, in a pair ring or on a direct connection, if that is likely to be in the library. On any doubt the agents serve it.
+[The data path](../docs/data-path.md#short-reads) has the rules.
+
+## The problem
+
+With a rank on every core, each read needed one or two agents, and so a loan of a core at each end. Eight ranks that read from each other queued at one engine. A read of 8 B took 18 times Open MPI's time within a machine, and three times between two.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| The reader copies from the owner's memory | It [could hang](reading-a-neighbours-region.md). |
+| MPI's windows send a record, as for an accumulate | Argued. It does nothing for the native calls, and a record can't be handed to the agent once its target turns out to be computing. |
+| **The owner answers, and the reader may repeat** | Chosen. A read changes nothing, so a repeat needs no mark, and a late answer is dropped by its serial. |
+| Writes in the same way | Argued. An owner that is stopped between its mark and its store would let a write succeed unseen, or land after a fence. |
+
+## What failed
+
+- The first version had a class for each direct connection, with its own time-outs. One class for both ways, which shares the watch over chunks, was shorter.
+- **Reads first avoided any thread that had lately computed for long.** That took in every benchmark, since each fills its buffers first. Now the end of the last burst decides, and a stretch counts only if it follows a test.
+- **Through MPI the first version gained little, and sometimes lost.** A rank that had finished waited in an allreduce, at the messages' endpoint, while its regions were at the windows'. So a thread that waits now answers for all endpoints of its process.
+- Asking a neighbour that wasn't looking cost the short Larkspur step 0.2 ms, in time-outs. A neighbour is now asked only if its channel shows a thread that waits or tests.
+
+## Measurements
+
+The native calls, in us for each read, as single runs on eight cores of a busy host:
+
+| | 1x8, before | After | 2x4, before | After |
+|---|---|---|---|---|
+| One of 8 B | 43 | 2.8 | 92 | 35 |
+| 4 KB | 109 | 6.8 | 136 | 36 |
+| 43 KB | 371 | 31 | 410 | 61 |
+| 64 of 6.5 KB at once | 48 | 5.7 | 51 | 15 |
+
+Through MPI, over Open MPI's time:
+
+| | 1x8, before | Only the own endpoint | All endpoints | 2x4, before | Only the own endpoint | All endpoints |
+|---|---|---|---|---|---|---|
+| One of 8 B | 18 | 3.9 | 2.4 | 3.3 | 5.0 | 0.8 |
+| 4 KB | 13 | 6.8 | 0.8 | 4.9 | 2.3 | 0.8 |
+| 43 KB | 11 | 3.6 | 1.0 | 6.6 | 2.1 | 0.9 |
+
+The last column of each is from a quiet 32-core EPYC virtual machine, and the others are from the busy host.
+
+## Left
+
+- An owner of another machine can't be seen. A reader that waits pays 0.25 ms for finding it busy, and then tries ever more seldom, down to one read in 255.
+- Each answer asks the kernel whether its pages are in memory.
+- Puts that carry a request, and long ones, still go through the agents.
