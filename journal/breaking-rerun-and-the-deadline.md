@@ -10,6 +10,8 @@ The beats show whether two attempts ever ran at once.
 |---|---|
 | A lost machine comes back after the next attempt has finished | [Every launcher gave 143](bugs/launch/rerun-that-has-finished-fails-for-a-late-machine.md). |
 | SIGTERM at one launcher | [The others stayed for three deadlines](bugs/launch/rerun-waits-for-the-launcher-that-had-a-signal.md). |
+| A cut, and SIGSTOP to that machine's steward alone | [Two attempts ran at once](bugs/launch/stopped-steward-lets-two-attempts-run.md). |
+| One real machine without `--on-failure rerun` | Its program ran as a rank of the stewards' job. The meeting now refuses that. |
 | `-- app < input` | Attempt 2 read nothing, and the job gave 0. A file is now read anew. |
 | `-- yes \| head -1` | The program ran again and again for its SIGPIPE. It now runs once. |
 
@@ -17,12 +19,9 @@ The beats show whether two attempts ever ran at once.
 
 None of these has a case yet.
 
-- **Two attempts ran at once** when a machine was cut off and its steward alone was stopped with SIGSTOP. Its ranks ran for 15 s, and attempt 2 began after 8.5 s. Only the steward enforces the lease, so
-  this goes beyond what the manual says of a frozen machine. Either fault alone was fenced. The attempt's own launcher could hold the lease too.
 - **A signal was lost.** Under a deadline of 15, a spare was cut off for 5.7 s, which is harmless, and its launcher got SIGTERM early in the cut. That one gave 143, and the job went on.
 - **A finished job lingers after a loss.** The manual's 15 s after a machine's death are three deadlines. Under a deadline of 15, the launchers of `rerun` and `recover` were still there 12 s after the work had ended. By the code that is up to two hours under 3,600.
 - Under a deadline of 3,600, a killed steward or machine is followed by no attempt until its lease has ended. That is as designed, but no line says what the job waits for.
-- If one real machine lacks `--on-failure rerun`, its program runs as a rank of the stewards' job. The others give up with "too few machines can be reached", and nothing names the cause.
 - After Ctrl-C at one real machine, the others say "another machine has failed with status 130".
 - `--reruns` is accepted without `--on-failure rerun`, though `--rerun-command` is not.
 - **Unexplained:** once, the ranks of `rerun-waits-for-the-launcher-that-had-a-signal` had not started after 25 s, and its output was not kept. Two minutes later the host's load was 1,300, which may be all there is to it.

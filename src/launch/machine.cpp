@@ -1,5 +1,7 @@
 #include "launch/machine.hpp"
 
+#include <sys/ioctl.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -60,6 +62,7 @@ void Machine::run() {
   set_orphan_signal(SIGCONT);
   if (seat_.hub) seat_.hub->listen(loop_, [this](auto heard) { on_message(std::move(heard)); });
   start_agent();
+  if (plan_.options.attempt) watch_steward();
   const auto ran = loop_.run_until([this] {
     tell_hub_if_ready();
     act_on_agents_news();
@@ -107,8 +110,24 @@ void Machine::start_agent() {
   if (!seat_.hub) loop_.post([this] { start_ranks(); });
 }
 
-void Machine::tell_steward(int failure) const {
+/// A steward that doesn't run can't end this attempt with its lease, and the next would begin
+/// beside it. Unread notes show that, and count no time in which this process was paused too.
+void Machine::watch_steward() {
+  constexpr int notes_in_a_lease = 14;
+  int unread_bytes = 0;
+  ::ioctl(plan_.options.attempt->notes, FIONREAD, &unread_bytes);
+  if (unread_bytes / sizeof(AttemptNote) >= notes_in_a_lease) {
+    signal_ranks(SIGKILL);
+    kill_descendants();
+    ::_exit(exit_status::of_signal(SIGKILL));
+  }
+  tell_steward(told_failure_);
+  loop_.after(lease_duration / notes_in_a_lease, [this] { watch_steward(); });
+}
+
+void Machine::tell_steward(int failure) {
   if (!plan_.options.attempt) return;
+  told_failure_ = failure;
   const AttemptNote note{seat_.table.machines[place_.id.value].address,
                          static_cast<std::uint16_t>(failure)};
   // A steward that doesn't get it learns as much from this launcher's end.

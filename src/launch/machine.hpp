@@ -84,7 +84,8 @@ class Machine {
   void clean_up_if_orphaned() const;
   void start_agent();
   void tell_hub_if_ready();
-  void tell_steward(int failure) const;
+  void tell_steward(int failure);
+  void watch_steward();
   Outcome<> start_mpi_servers();
   void finish_watch_if_needless();
   void start_ranks();
@@ -208,6 +209,7 @@ class Machine {
   std::string cause_of_stop_;
   std::string why_mpi_cannot_begin_;  ///< Empty until a rank, anywhere, has ended without it.
   int interruption_ = 0;  ///< The status, if a signal came before any other cause to stop.
+  int told_failure_ = 0;  ///< The last that the steward has been told.
   bool is_ready_ = false;
   bool has_begun_ = false;  ///< Its ranks have been started.
   bool interrupted_ = false;
