@@ -3,17 +3,12 @@
 #include <algorithm>
 #include <array>
 
+#include "base/coarse_clock.hpp"
 #include "mpi/coll/block.hpp"
-#include "wire/commands.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::mpi::pml {
 namespace {
-
-/// The rest of the endpoint's requests are for probes, and for what the ranks tell each other.
-constexpr std::size_t most_transfers = wire::request_limit - 4096;
-/// After so many posts without a look at the transfers that have finished, a post takes one.
-constexpr std::size_t most_unannounced = 1024;
 
 /// The caller holds it, and the program has no request for it.
 Transfer* make_carrier(const Call& call) {
@@ -24,8 +19,9 @@ Transfer* make_carrier(const Call& call) {
   return carrier;
 }
 
-std::int64_t half_seconds_in(timespec time) {
-  return 2 * time.tv_sec + (time.tv_nsec >= std::nano::den / 2 ? 1 : 0);
+/// The messenger keeps no account of such a call beside its table.
+bool is_between_ranks(const Call& call) {
+  return !is_collective(call.tag) && !is_send_to_itself(call);
 }
 
 /// The local group of an intercommunicator has its identity, but none of the program's calls.
@@ -135,14 +131,24 @@ bool Messenger::try_to_send_at_once(const Call& call) {
       !is_buffer_only(call, data.bytes()) || !(data.is_empty() || data.is_contiguous())) {
     return false;
   }
-  const Visit visit(*this);
-  take_recent_news();
   const Communicator& home = *Communicator::of(call.comm);
-  step_has_ended_ |= is_of_schedule(call.tag);
-  return !home.refuses(call.peer, call.tag, *peers_) &&
-         home.group().send_buffered(Rank{call.peer}, home.tag_for(call.tag),
-                                    {data.first_byte(), data.bytes()},
-                                    {.immediate = home.stamp_for(call.tag)});
+  if (!is_plain(call)) {
+    const Visit visit(*this);
+    if (is_of_schedule(call.tag)) step_has_ended_.store(true, std::memory_order_relaxed);
+    if (home.refuses(call.peer, call.tag, *peers_)) return false;
+  }
+  return home.group()
+      .send_buffered(Rank{call.peer}, home.tag_for(call.tag), {data.first_byte(), data.bytes()},
+                     {.immediate = home.stamp_for(call.tag)})
+      .has_value();
+}
+
+bool Messenger::is_plain(const Call& call) {
+  if (coarse_now() != news_taken_at_.load() || windows_have_losses()) [[unlikely]] {
+    const Visit visit(*this);
+    take_recent_news();
+  }
+  return !has_losses_ && is_between_ranks(call);
 }
 
 /// Open MPI passes MPI_PROC_NULL on only from a blocking collective among a graph's neighbours.
@@ -191,10 +197,28 @@ bool Messenger::send_copy(const Call& call) {
 }
 
 Transfer::Posted Messenger::post(Transfer& transfer) {
+  transfer.hold();
+  if (is_plain(transfer.call()) && !transfer.has_copy()) {
+    const Transfer::Posted posted = post_without_lock(transfer);
+    if (posted != Transfer::Posted::no_room) return posted;
+  }
   for (;; opal_progress()) {
     const Transfer::Posted posted = try_to_post(transfer);
     if (posted != Transfer::Posted::no_room) return posted;
   }
+}
+
+/// Whoever takes in the first loss sets the flag before it searches the table. So it either finds
+/// this transfer, or the flag is seen here.
+Transfer::Posted Messenger::post_without_lock(Transfer& transfer) {
+  const auto posted =
+      under_way_.add(transfer) && !has_losses_ ? transfer.post() : Transfer::Posted::no_room;
+  switch (posted) {
+    case Transfer::Posted::under_way: transfer.leave_alone(); break;
+    case Transfer::Posted::ended: finish(transfer); break;
+    case Transfer::Posted::no_room: under_way_.remove(transfer); break;
+  }
+  return posted;
 }
 
 /// Buffer-only sends take some of the endpoint's requests too. Those come back without the
@@ -202,30 +226,25 @@ Transfer::Posted Messenger::post(Transfer& transfer) {
 Transfer::Posted Messenger::try_to_post(Transfer& transfer) {
   const Visit visit(*this);
   // A program that frees its requests may never wait.
-  if (under_way_.unannounced() >= most_unannounced || transfer.has_copy()) collect_all();
+  if (under_way_.has_many_unannounced() || transfer.has_copy()) collect_all();
   take_recent_news();
+  under_way_.add(transfer);
   auto posted = Transfer::Posted::ended;
   if (transfer.communicator().refuses(transfer.call().peer, transfer.call().tag, *peers_)) {
     transfer.abandon(error_of_loss);
-  } else if (under_way_.size() >= most_transfers && transfer.is_message()) {
+  } else if (under_way_.size() > TransferTable::limit && transfer.is_message()) {
     posted = Transfer::Posted::no_room;
   } else {
-    posted = transfer.post(++last_serial_);
+    posted = transfer.post();
   }
+  if (posted != Transfer::Posted::under_way) under_way_.remove(transfer);
   if (posted == Transfer::Posted::no_room) {
     if (under_way_.size() < wire::request_limit / 2) return posted;
     transfer.abandon(MPI_ERR_NO_MEM);
     posted = Transfer::Posted::ended;
   }
-  transfer.hold();
-  if (posted == Transfer::Posted::ended) {
-    if (transfer.failed_for_loss()) take_news();
-    end(transfer);
-  } else {
-    under_way_.add(transfer);
-    if (is_of_schedule(transfer.call().tag)) ++steps_under_way_;
-    if (transfer.sends_to_itself()) unclaimed_.insert(transfer.serial());
-  }
+  account_for(transfer, true);
+  posted == Transfer::Posted::ended ? conclude(transfer) : transfer.leave_alone();
   return posted;
 }
 
@@ -240,40 +259,63 @@ void Messenger::cancel(Transfer& transfer) {
 
 void Messenger::begin_cancel(Transfer& transfer) {
   const Visit visit(*this);
-  if (under_way_.contains(transfer)) return transfer.cancel();
-  transfer.cancel_if_rejected();
+  const auto is_meant = [&](const Transfer& other) { return &other == &transfer; };
+  if (!under_way_.attend_to(transfer.cookie(), is_meant)) return transfer.cancel_if_rejected();
+  transfer.cancel();
+  transfer.leave_alone();
 }
 
 /// Another thread may have ended the transfer, and have yet to complete it.
 bool Messenger::may_yet_be_cancelled(Transfer& transfer) {
   const Visit visit(*this);
-  return under_way_.contains(transfer) ? unclaimed_.contains(transfer.serial())
-                                       : !has_ended(&transfer);
+  return transfer.is_under_way() ? unclaimed_.contains(transfer.serial()) : !has_ended(&transfer);
 }
 
 int Messenger::progress() {
   const Visit visit(*this, std::try_to_lock);
   if (!visit || !peers_) return 0;
-  step_has_ended_ = false;
+  if (step_has_ended_) step_has_ended_.store(false, std::memory_order_relaxed);
   take_recent_news();
+  if (progress_made_at_.load() != news_taken_at_.load()) progress_made_at_ = news_taken_at_.load();
   return static_cast<int>(collect());
 }
 
 Messenger::Turn Messenger::wait(Transfer* only, Timeout timeout) {
-  if (must_poll()) return Turn::declined;
+  if (step_has_ended_ || must_poll(only)) return Turn::declined;
+  if (only != nullptr && !must_watch_all()) return attend(*only, timeout);
   const Visit visit(*this);
-  if (step_has_ended_) return Turn::declined;
-  if (has_freed_receives) {
-    if (collect(timeout) == 0) return Turn::fruitless;
-    collect_all();
-    return Turn::fruitful;
-  }
-  if (only == nullptr || steps_under_way_ > 0)
-    return collect(timeout) > 0 ? Turn::fruitful : Turn::fruitless;
-  if (!under_way_.contains(*only)) return Turn::declined;
-  if (!only->wait(timeout)) return Turn::fruitless;
-  settle(*only);
+  if (collect(timeout) == 0) return Turn::fruitless;
+  if (has_freed_receives) collect_all();
   return Turn::fruitful;
+}
+
+/// That loop serves one thread at a time. It still runs in each tick, for the work of others.
+bool Messenger::test(Transfer& transfer) {
+  if (step_has_ended_ || must_watch_all() || companion != nullptr ||
+      coarse_now() != progress_made_at_.load()) {
+    return false;
+  }
+  attend(transfer, {});
+  return true;
+}
+
+Messenger::Turn Messenger::attend(Transfer& transfer, Timeout timeout) {
+  if (!under_way_.try_to_attend(transfer)) return Turn::declined;
+  const bool has_outcome = (timeout == Timeout{} || transfer.wait(timeout)) && transfer.settle();
+  has_outcome ? finish(transfer) : transfer.leave_alone();
+  return has_outcome ? Turn::fruitful : Turn::fruitless;
+}
+
+void Messenger::finish(Transfer& transfer) {
+  const bool needs_lock = transfer.req_status.MPI_ERROR != MPI_SUCCESS || has_losses_ ||
+                          !is_between_ranks(transfer.call());
+  under_way_.remove(transfer);
+  if (needs_lock) {
+    const Visit visit(*this);
+    return conclude(transfer);
+  }
+  transfer.complete();
+  transfer.let_go();
 }
 
 bool Messenger::enter_collective(MPI_Comm comm, bool may_wait, bool is_landmark) {
@@ -430,7 +472,10 @@ bool Messenger::wind_down() {
   collect_all();
   take_news();
   if (under_way_.size() == 0 && !peers_->notifying()) return false;
-  for (Transfer* receive : under_way_.select(std::mem_fn(&Transfer::receiving))) receive->cancel();
+  under_way_.for_each(std::mem_fn(&Transfer::receiving), [](Transfer& receive) {
+    receive.cancel();
+    receive.leave_alone();
+  });
   discard_unwanted_messages(true);
   return true;
 }
@@ -463,7 +508,11 @@ std::size_t Messenger::collect(Timeout timeout) {
   const auto cookies = under_way_.take_finished(endpoint_, room, timeout);
   for (const std::uint64_t cookie : cookies) {
     if (cookie == news_cookie) take_news();
-    if (Transfer* transfer = under_way_.find(cookie)) settle(*transfer);
+    Transfer* transfer = under_way_.try_to_attend(cookie);
+    if (transfer == nullptr) continue;
+    const bool has_outcome = transfer->settle();
+    has_outcome ? under_way_.remove(*transfer) : transfer->leave_alone();
+    if (has_outcome) conclude(*transfer);
   }
   return cookies.size();
 }
@@ -473,12 +522,9 @@ void Messenger::collect_all() {
   }
 }
 
-/// The endpoint reports a loss before what that has failed. The transfer leaves the table first, so
-/// that the news can't end it a second time.
-void Messenger::settle(Transfer& transfer) {
-  if (!transfer.settle()) return;
-  strike_off(transfer);
-  if (transfer.receiving() &&
+/// The endpoint reports a loss before what that has failed.
+void Messenger::conclude(Transfer& transfer) {
+  if (transfer.receiving() && !transfer.failed_for_loss() &&
       drop_messages_if_lost(transfer.communicator(), transfer.req_status.MPI_SOURCE))
     transfer.abandon(error_of_loss);
   if (transfer.failed_for_loss()) take_news();
@@ -486,12 +532,13 @@ void Messenger::settle(Transfer& transfer) {
 }
 
 void Messenger::take_recent_news() {
-  timespec now{};
-  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
-  const timespec before = std::exchange(news_taken_at_, now);
-  if (now.tv_nsec != before.tv_nsec || now.tv_sec != before.tv_sec || windows_have_losses())
-    take_news();
-  if (half_seconds_in(now) != half_seconds_in(before)) tell_of_stalled_forks();
+  const Instant now = coarse_now();
+  const Instant before = news_taken_at_;
+  if (now != before) news_taken_at_ = now;
+  if (now != before || windows_have_losses()) take_news();
+  constexpr Duration time_to_stall = std::chrono::milliseconds(500);
+  if (now.time_since_epoch() / time_to_stall != before.time_since_epoch() / time_to_stall)
+    tell_of_stalled_forks();
 }
 
 bool Messenger::windows_have_losses() const {
@@ -503,6 +550,7 @@ bool Messenger::windows_have_losses() const {
 void Messenger::take_news() {
   const Peers::News news = peers_->take_news(windows_have_losses() ? companion.load()->take_losses()
                                                                    : std::vector<Loss>{});
+  if (news.losses) has_losses_ = true;
   if (!news.verdicts.empty() && companion != nullptr) companion.load()->adopt(news.verdicts);
   for (const Rejection& rejection : news.rejections) serve(rejection);
   for (const Revocation& revocation : news.revocations) revoke(revocation);
@@ -522,14 +570,11 @@ void Messenger::overrule_agent() {
   const auto is_doomed = [&](const Transfer& transfer) {
     return transfer.communicator().refuses(transfer.call().peer, transfer.call().tag, *peers_);
   };
-  for (Transfer* transfer : under_way_.select(is_doomed)) {
-    if (transfer->call().peer == MPI_ANY_SOURCE) {
-      transfer->fail_unless_matched();
-      continue;
-    }
-    if (!transfer->settle()) transfer->abandon(error_of_loss);
-    end(*transfer);
-  }
+  under_way_.for_each(is_doomed, [&](Transfer& transfer) {
+    if (transfer.call().peer != MPI_ANY_SOURCE) return end_for_loss(transfer);
+    transfer.fail_unless_matched();
+    transfer.leave_alone();
+  });
 }
 
 bool Messenger::drop_messages_if_lost(const Communicator& home, int rank) {
@@ -541,10 +586,11 @@ bool Messenger::drop_messages_if_lost(const Communicator& home, int rank) {
 /// Unless a loss has sent the receiver to MPI_Finalize, it has freed the communicator.
 void Messenger::serve(const Rejection& rejection) {
   const auto is_meant = [&](const Transfer& send) { return send.serial() == rejection.serial; };
-  for (Transfer* send : under_way_.select(is_meant)) {
-    send->take_rejection(peers_->any_lost() ? error_of_loss : MPI_ERR_COMM);
-    end(*send);
-  }
+  under_way_.for_each(is_meant, [&](Transfer& send) {
+    send.take_rejection(peers_->any_lost() ? error_of_loss : MPI_ERR_COMM);
+    under_way_.remove(send);
+    end(send);
+  });
   peers_->confirm(rejection);
 }
 
@@ -575,14 +621,15 @@ void Messenger::tell_of_stalled_forks() {
     return is_collective(transfer.call().tag) && stalled.contains(&transfer.communicator());
   };
   std::set<std::pair<const Communicator*, Rank>> told;
-  for (const Transfer* transfer : under_way_.select(is_awaited)) {
-    const Call& call = transfer->call();
-    const Communicator& home = transfer->communicator();
+  under_way_.for_each(is_awaited, [&](Transfer& transfer) {
+    const Call& call = transfer.call();
+    const Communicator& home = transfer.communicator();
     const int next = (ompi_comm_rank(call.comm) + 1) % ompi_comm_size(call.comm);
     const Rank other = home.in_world(call.peer >= 0 ? call.peer : next);
     if (told.emplace(&home, other).second)
       peers_->tell(std::span(&other, 1), home.forks.latest(home.identity()));
-  }
+    transfer.leave_alone();
+  });
 }
 
 /// The member that tells may be the only one left in a call that the others have finished.
@@ -625,19 +672,27 @@ void Messenger::revoke_for_own_error(Communicator& home, int error) {
   revoke({home.identity(), peers_->world().rank()});
 }
 
-void Messenger::strike_off(Transfer& transfer) {
-  if (!under_way_.contains(transfer)) return;
+void Messenger::account_for(const Transfer& transfer, bool has_entered) {
+  if (is_of_schedule(transfer.call().tag)) {
+    steps_under_way_.store(has_entered ? steps_under_way_ + 1 : steps_under_way_ - 1,
+                           std::memory_order_relaxed);
+    if (!has_entered) step_has_ended_.store(true, std::memory_order_relaxed);
+  }
+  if (!transfer.sends_to_itself()) return;
+  if (has_entered) unclaimed_.insert(transfer.serial());
+  else unclaimed_.erase(transfer.serial());
+}
+
+void Messenger::end_for_loss(Transfer& transfer) {
+  if (!transfer.settle()) transfer.abandon(error_of_loss);
   under_way_.remove(transfer);
-  if (is_of_schedule(transfer.call().tag)) --steps_under_way_;
-  ORRERY_INVARIANT(steps_under_way_ <= under_way_.size());
-  if (transfer.sends_to_itself()) unclaimed_.erase(transfer.serial());
+  end(transfer);
 }
 
 /// A collective that has failed frees its buffers without waiting for its other messages, so those
 /// end first.
 void Messenger::end(Transfer& transfer) {
-  strike_off(transfer);
-  step_has_ended_ |= is_of_schedule(transfer.call().tag);
+  account_for(transfer, false);
   if (transfer.req_status.MPI_ERROR != MPI_SUCCESS) has_failed_any_ = true;
   if (transfer.spoils_collective())
     revoke_for_own_error(transfer.communicator(), transfer.req_status.MPI_ERROR);
@@ -666,10 +721,7 @@ void Messenger::abandon_broken_collectives() {
   const auto is_doomed = [&](const Transfer& transfer) {
     return transfer.communicator().refuses(MPI_PROC_NULL, transfer.call().tag, *peers_);
   };
-  for (Transfer* transfer : under_way_.select(is_doomed)) {
-    if (!transfer->settle()) transfer->abandon(error_of_loss);
-    end(*transfer);
-  }
+  under_way_.for_each(is_doomed, [&](Transfer& transfer) { end_for_loss(transfer); });
 }
 
 }  // namespace orrery::mpi::pml

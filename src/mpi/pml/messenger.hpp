@@ -3,9 +3,10 @@
 // The endpoint is the component's own. So the program may join the job by itself, at any time, and
 // shares no context, event or acknowledgement with MPI.
 //
-// One lock guards it all. Open MPI is told of a transfer's end only outside the lock, as that may
-// run a callback which starts another. A thread may wait under the lock, until a second thread has
-// once found it taken.
+// The program's own messages are started, tested and waited for without a common lock, until a rank
+// is lost. One lock guards all the rest. Open MPI is told of a transfer's end only outside the lock,
+// as that may run a callback which starts another. A thread that waits for any of several transfers
+// does so under the lock, until a second thread has once found it taken.
 #pragma once
 
 #include <functional>
@@ -58,8 +59,12 @@ class Messenger {
   };
   /// Waits in the library for any transfer. If `only` is given, it may overlook the others.
   Turn wait(Transfer* only, Timeout timeout);
-  /// If so, every `wait` is declined from now on.
-  [[nodiscard]] bool must_poll() const { return lock_.was_contended(); }
+  /// If so, that `wait` is declined.
+  [[nodiscard]] bool must_poll(const Transfer* only = nullptr) const {
+    return lock_.was_contended() && (only == nullptr || must_watch_all());
+  }
+  /// For a program with threads. False if Open MPI's progress loop should be called instead.
+  bool test(Transfer& transfer);
   /// Whether the program has ever freed an unfinished receive that must be unpacked. Nobody waits
   /// for that, so from then on no `wait` overlooks a transfer.
   std::atomic<bool> has_freed_receives = false;
@@ -127,6 +132,13 @@ class Messenger {
   /// Waits for room, if that may come.
   Transfer::Posted post(Transfer& transfer);
   Transfer::Posted try_to_post(Transfer& transfer);
+  Transfer::Posted post_without_lock(Transfer& transfer);
+  /// Whether such a call can do without the lock. It first takes in the news, if that is due.
+  bool is_plain(const Call& call);
+  [[nodiscard]] bool must_watch_all() const { return has_freed_receives || steps_under_way_ > 0; }
+  Turn attend(Transfer& transfer, Timeout timeout);
+  /// For one that has its outcome, and to which the caller attends.
+  void finish(Transfer& transfer);
   void start_carrier(Transfer& transfer);
   void begin_cancel(Transfer& transfer);
   bool may_yet_be_cancelled(Transfer& transfer);
@@ -136,7 +148,8 @@ class Messenger {
   /// Ends a batch of the transfers that have finished. Returns the length of the batch.
   std::size_t collect(Timeout timeout = {});
   void collect_all();
-  void settle(Transfer& transfer);
+  /// For one that has its outcome, and has left the table.
+  void conclude(Transfer& transfer);
   /// Takes in the news, unless that has been done in this tick of the kernel's clock.
   void take_recent_news();
   [[nodiscard]] bool windows_have_losses() const;
@@ -156,7 +169,9 @@ class Messenger {
   void revoke(const Revocation& revocation);
   void revoke_for_own_error(Communicator& home, int error);
   void discard_unwanted_messages(bool of_farewell);
-  void strike_off(Transfer& transfer);
+  /// Counts a transfer that has entered the table, or has left it.
+  void account_for(const Transfer& transfer, bool has_entered);
+  void end_for_loss(Transfer& transfer);
   void end(Transfer& transfer);
   void abandon_broken_collectives();
 
@@ -172,16 +187,19 @@ class Messenger {
   PastForks past_forks_;
   std::set<Mailbox> freed_;
   TransferTable under_way_;
-  std::size_t steps_under_way_ = 0;  ///< How many of those belong to schedules of collectives.
+  /// How many of those belong to schedules of collectives.
+  std::atomic<std::size_t> steps_under_way_ = 0;
   /// Whether such a message has ended since Open MPI's progress loop last began here.
-  bool step_has_ended_ = false;
-  timespec news_taken_at_{};
+  std::atomic<bool> step_has_ended_ = false;
+  std::atomic<bool> has_losses_ = false;
+  // These two are of the coarse clock.
+  std::atomic<Instant> news_taken_at_;
+  std::atomic<Instant> progress_made_at_;
   /// The serials of those that are sends to this rank itself, until a matched probe takes them.
-  std::unordered_set<std::uint64_t> unclaimed_;
+  alignas(cache_line_bytes) std::unordered_set<std::uint64_t> unclaimed_;
   /// Open MPI has yet to be told of these.
   Transfer* first_ended_ = nullptr;
   Transfer* last_ended_ = nullptr;
-  std::uint64_t last_serial_ = 0;
   std::atomic<std::uint64_t> failures_ = 0;
   std::atomic<bool> has_told_of_loss_ = false;
   std::atomic<bool> has_overruled_agent_ = false;

@@ -78,10 +78,6 @@ void Transfer::disown() {
   let_go();
 }
 
-bool Transfer::sends_to_itself() const {
-  return sending() && !OMPI_COMM_IS_INTER(call_.comm) && call_.peer == call_.comm->c_my_rank;
-}
-
 bool Transfer::needs_carrier() const {
   return call_.kind == Call::Kind::buffered_send;
 }
@@ -130,9 +126,27 @@ bool Transfer::wake_at_end(Sleeper& sleeper) {
   return !is_decided_.exchange(true);
 }
 
-Transfer::Posted Transfer::post(std::uint64_t serial) {
+bool Transfer::try_to_attend() {
+  auto expected = Attendance::unattended;
+  if (opal_using_threads()) return attendance_.compare_exchange_strong(expected, Attendance::attended);
+  return attendance_ == expected && (stand(Attendance::attended), true);
+}
+
+bool Transfer::try_to_announce() {
+  if (!try_to_attend()) return false;
+  native_.announce(cookie_);
+  leave_alone();
+  return true;
+}
+
+void Transfer::enter(std::uint32_t cookie, std::uint64_t serial) {
+  stand(Attendance::attended);
+  cookie_ = cookie;
   serial_ = call_.kind == Call::Kind::synchronous_send ? serial | synchronous_bit : serial;
   serial_ |= communicator().stamp_for(call_.tag);
+}
+
+Transfer::Posted Transfer::post() {
   if (receiving()) {
     post_receive();
   } else if (sending() && post_send()) {

@@ -40,6 +40,11 @@ inline bool is_buffer_only(const Call& call, std::size_t length) {
          !OPAL_PROC_ON_LOCAL_NODE(ompi_comm_peer_lookup(call.comm, call.peer)->super.proc_flags);
 }
 
+inline bool is_send_to_itself(const Call& call) {
+  return call.kind != Call::Kind::receive && call.kind != Call::Kind::collective &&
+         !OMPI_COMM_IS_INTER(call.comm) && call.peer == call.comm->c_my_rank;
+}
+
 /// Fills in all but the error.
 void describe(ompi_status_public_t& status, const Completion& message);
 
@@ -73,7 +78,7 @@ class Transfer : public ompi_request_t {
   [[nodiscard]] bool is_message() const { return call_.kind != Call::Kind::collective; }
   [[nodiscard]] bool receiving() const { return call_.kind == Call::Kind::receive; }
   [[nodiscard]] bool sending() const { return is_message() && !receiving(); }
-  [[nodiscard]] bool sends_to_itself() const;
+  [[nodiscard]] bool sends_to_itself() const { return is_send_to_itself(call_); }
   [[nodiscard]] bool has_gaps() const { return !payload_.contiguous(); }
   /// Whether the program is not to wait for the delivery, which needs a transfer of its own.
   [[nodiscard]] bool needs_carrier() const;
@@ -95,15 +100,24 @@ class Transfer : public ompi_request_t {
   /// For a step of a schedule, in any thread. Returns false if it is too late for that.
   bool wake_at_end(Sleeper& sleeper);
 
-  // Under the messenger's lock.
-
-  enum class Posted : std::uint8_t { under_way, ended, no_room };
-  /// `serial` names a send, should it be rejected.
-  Posted post(std::uint64_t serial);
+  /// Its standing in the `TransferTable`.
+  enum class Attendance : std::uint8_t { absent, unattended, attended };
+  [[nodiscard]] bool is_under_way() const { return attendance_ != Attendance::absent; }
+  bool try_to_attend();
+  /// Has the endpoint give the cookie once there is something to settle, unless it is attended.
+  bool try_to_announce();
+  /// For the table. The caller then attends to it. `serial` names a send, should it be rejected.
+  void enter(std::uint32_t cookie, std::uint64_t serial);
+  [[nodiscard]] std::uint32_t cookie() const { return cookie_; }
   [[nodiscard]] std::uint64_t serial() const { return serial_; }
-  /// Has the endpoint give the cookie once there is something to settle.
-  void announce() { native_.announce(cookie); }
-  /// Returns whether there is.
+
+  // For the thread that attends to it.
+
+  void stand(Attendance next) { attendance_.store(next, std::memory_order_release); }
+  void leave_alone() { stand(Attendance::unattended); }
+  enum class Posted : std::uint8_t { under_way, ended, no_room };
+  Posted post();
+  /// Returns whether there is something to settle.
   bool wait(Timeout timeout);
   [[nodiscard]] bool has_copy() const { return payload_.is_staged(); }
   /// The agents decide whether it succeeds, with no call of the other rank's.
@@ -131,7 +145,6 @@ class Transfer : public ompi_request_t {
   /// The member that a collective has failed for, if that is known.
   [[nodiscard]] Rank culprit() const { return culprit_; }
 
-  std::uint32_t cookie = news_cookie;  ///< Its place in the `TransferTable`, while it has one.
   Transfer* next_ended = nullptr;
 
  private:
@@ -156,6 +169,8 @@ class Transfer : public ompi_request_t {
   std::optional<Strided> strided_;  ///< In place of those, if the library packs or unpacks.
   std::optional<Claim> claim_;
   std::uint64_t serial_ = 0;
+  std::uint32_t cookie_ = news_cookie;
+  std::atomic<Attendance> attendance_{};
   Request native_;
   Rank culprit_ = no_rank;
   bool cancelling_ = false;

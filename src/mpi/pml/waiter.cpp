@@ -31,8 +31,8 @@ Waiter::Source Waiter::source_of(MPI_Request request) {
 }
 
 void Waiter::wait_for(MPI_Request request) {
-  const bool is_direct = request->req_type == OMPI_REQUEST_PML && waited_ == Timeout{};
-  take_turn(source_of(request), is_direct ? static_cast<Transfer*>(request) : nullptr);
+  const bool is_direct = waited_ == Timeout{} || ompi_mpi_thread_multiple;
+  take_turn(source_of(request), is_direct ? as_transfer(request) : nullptr);
 }
 
 void Waiter::take_turn(Source source, Transfer* only) {

@@ -12,6 +12,11 @@
 
 namespace orrery::mpi::pml {
 
+/// Null if it is another component's.
+inline Transfer* as_transfer(MPI_Request request) {
+  return request->req_type == OMPI_REQUEST_PML ? static_cast<Transfer*>(request) : nullptr;
+}
+
 class Waiter {
  public:
   /// Where the news of a request's end arrives.
@@ -33,7 +38,7 @@ class Waiter {
 /// As `await_end`, which it is on Open MPI's own transports.
 inline void wait_until_ended(MPI_Request request) {
   for (Waiter waiter; !has_ended(request); waiter.wait_for(request)) {
-    if (Messenger::instance == nullptr || Messenger::instance->must_poll())
+    if (Messenger::instance == nullptr || Messenger::instance->must_poll(as_transfer(request)))
       return await_end(request);
   }
 }

@@ -47,6 +47,14 @@ int wait(MPI_Request* request, MPI_Status* status) {
   return own.req_wait(request, status);
 }
 
+int test(MPI_Request* request, int* over, MPI_Status* status) {
+  Transfer* transfer = is_pending(*request) ? as_transfer(*request) : nullptr;
+  if (transfer == nullptr || !Messenger::instance->test(*transfer) || has_ended(transfer))
+    return own.req_test(request, over, status);
+  *over = 0;
+  return OMPI_SUCCESS;
+}
+
 /// Returns once any of them is over, or once it is better to let Open MPI poll.
 void wait_in_library(std::span<MPI_Request> requests) {
   if (Messenger::instance == nullptr) return;
@@ -267,6 +275,7 @@ bool mend_waits_on_own_transports() {
 bool take_over_waits() {
   own = ompi_request_functions;
   ompi_request_wait = wait;
+  if (opal_using_threads()) ompi_request_test = test;
   ompi_request_wait_any = wait_for_one;
   ompi_request_wait_some = wait_for_some;
   ompi_request_test_some = test_some;

@@ -26,8 +26,6 @@ bool Session::copy_to_itself(const Intent& intent, const wire::SendCommand& comm
 }
 
 /// A thread that takes a collective's step, or computes beside its messages, has no time to wait.
-/// And where several threads send, the one that would post the receive may be kept waiting by an
-/// offer of its twin's.
 PairSender::Prospect Session::prospect_of_offer(const Intent& intent,
                                                 const wire::SendCommand& command) {
   PairSender::Prospect prospect = PairSender::Prospect::none;
@@ -36,12 +34,7 @@ PairSender::Prospect Session::prospect_of_offer(const Intent& intent,
   if (intent.fingerprint == nullptr && may_need_offer && !test_policy.overlaps() &&
       reports_.pairs() != nullptr && reports_.pairs()->sender().is_neighbour(command.peer) &&
       may_use_ring(intent, command)) {
-    constexpr std::uint32_t sends_of_a_lone_thread = 256;
-    const std::thread::id thread = std::this_thread::get_id();
-    if (std::exchange(last_offerer_, thread).value_or(thread) != thread)
-      offers_.pause_for(sends_of_a_lone_thread);
-    if (offers_.may_try())
-      found_memory_for([&] { prospect = reports_.pairs()->sender().prospect_of_offer(command); });
+    found_memory_for([&] { prospect = reports_.pairs()->sender().prospect_of_offer(command); });
   }
   return prospect;
 }
