@@ -25,16 +25,21 @@ bool Session::copy_to_itself(const Intent& intent, const wire::SendCommand& comm
   return has_sent_ = true;
 }
 
-/// A thread that takes a collective's step, or computes beside its messages, has no time to wait.
+/// A thread that takes a collective's step has no time to wait. One that computes beside its
+/// messages has only for a short one, whose receiver is in the library.
 PairSender::Prospect Session::prospect_of_offer(const Intent& intent,
                                                 const wire::SendCommand& command) {
   PairSender::Prospect prospect = PairSender::Prospect::none;
   const bool may_need_offer =
       command.synchronous != 0 || command.buffer.length > wire::inline_limit;
-  if (intent.fingerprint == nullptr && may_need_offer && !test_policy.overlaps() &&
-      reports_.pairs() != nullptr && reports_.pairs()->sender().is_neighbour(command.peer) &&
-      may_use_ring(intent, command)) {
-    found_memory_for([&] { prospect = reports_.pairs()->sender().prospect_of_offer(command); });
+  if (intent.fingerprint != nullptr || !may_need_offer || reports_.pairs() == nullptr ||
+      !reports_.pairs()->sender().is_neighbour(command.peer) || !may_use_ring(intent, command)) {
+    return prospect;
+  }
+  PairSender& sender = reports_.pairs()->sender();
+  if (!test_policy.overlaps() ||
+      (command.buffer.length <= wire::inline_limit && sender.is_attentive(command.peer))) {
+    found_memory_for([&] { prospect = sender.prospect_of_offer(command); });
   }
   return prospect;
 }
