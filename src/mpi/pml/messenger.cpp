@@ -679,8 +679,10 @@ void Messenger::account_for(const Transfer& transfer, bool has_entered) {
     if (!has_entered) step_has_ended_.store(true, std::memory_order_relaxed);
   }
   if (!transfer.sends_to_itself()) return;
-  if (has_entered) unclaimed_.insert(transfer.serial());
-  else unclaimed_.erase(transfer.serial());
+  if (has_entered)
+    unclaimed_.insert(transfer.serial());
+  else
+    unclaimed_.erase(transfer.serial());
 }
 
 void Messenger::end_for_loss(Transfer& transfer) {

@@ -4,9 +4,9 @@
 // shares no context, event or acknowledgement with MPI.
 //
 // The program's own messages are started, tested and waited for without a common lock, until a rank
-// is lost. One lock guards all the rest. Open MPI is told of a transfer's end only outside the lock,
-// as that may run a callback which starts another. A thread that waits for any of several transfers
-// does so under the lock, until a second thread has once found it taken.
+// is lost. One lock guards all the rest. Open MPI is told of a transfer's end only outside the
+// lock, as that may run a callback which starts another. A thread that waits for any of several
+// transfers does so under the lock, until a second thread has once found it taken.
 #pragma once
 
 #include <functional>

@@ -128,7 +128,8 @@ bool Transfer::wake_at_end(Sleeper& sleeper) {
 
 bool Transfer::try_to_attend() {
   auto expected = Attendance::unattended;
-  if (opal_using_threads()) return attendance_.compare_exchange_strong(expected, Attendance::attended);
+  if (opal_using_threads())
+    return attendance_.compare_exchange_strong(expected, Attendance::attended);
   return attendance_ == expected && (stand(Attendance::attended), true);
 }
 
