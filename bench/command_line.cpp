@@ -141,7 +141,7 @@ tl::expected<Command, int> parse_command_line(int count, const char* const* argu
     parser.description(std::string(scenario.summary))->group("Scenarios");
     add_size_options(parser, command.options);
     add_measuring_options(parser, command.options);
-    if (scenario.function == larkspur || scenario.function == recovery) {
+    if (scenario.function == larkspur || runs_in_team(scenario)) {
       add_step_options(parser, command.options);
     }
     if (scenario.function == larkspur) {
@@ -157,7 +157,7 @@ tl::expected<Command, int> parse_command_line(int count, const char* const* argu
           .add_option("--bytes", command.options.bytes, "The length of each block, and of each gap")
           ->check(CLI::Range(std::size_t{1}, 16 * mebibyte).description(""));
     }
-    if (scenario.function == recovery) {
+    if (runs_in_team(scenario)) {
       parser
           .add_option("--state-mb", command.options.state_mb,
                       "What each rank saves, before --scale")

@@ -62,9 +62,9 @@ Outcome<std::string> try_out(const Options& options, Arguments arguments) {
 
 Outcome<int> prepare_and_launch(const Command& command, Arguments arguments) {
   Options options = command.options;
-  if (command.scenario->function == recovery) {
+  if (runs_in_team(*command.scenario)) {
     if (options.layout.machines < 2)
-      return failure("recovery needs two machines, beside its spare");
+      return failure("{} needs two machines, beside its spare", command.scenario->name);
     ++options.layout.machines;
     options.launcher_arguments.insert(options.launcher_arguments.end(),
                                       {"--on-failure", "recover"});
@@ -79,6 +79,7 @@ Outcome<int> prepare_and_launch(const Command& command, Arguments arguments) {
 
 Outcome<int> take_part(const Command& command) {
   if (command.scenario->function == recovery) return take_part_in_recovery(command.options);
+  if (command.scenario->function == tail) return take_part_in_tail(command.options);
   const auto join = std::getenv("BENCH_THROUGH_C") != nullptr ? join_orrery_in_c : join_orrery;
   return join().map([&](const std::unique_ptr<Backend>& backend) {
     return run_scenario(*command.scenario, *backend, command.options);

@@ -6,6 +6,10 @@ void recovery(Run& run) {
   run.backend.count_error("recovery needs Orrery's own interface");
 }
 
+void tail(Run& run) {
+  run.backend.count_error("tail needs Orrery's own interface");
+}
+
 std::span<const Scenario> scenarios() {
   constexpr Layout reference{.machines = 3, .ranks_per_machine = 8};
   constexpr Layout pair{.machines = 2, .ranks_per_machine = 1};
@@ -29,6 +33,7 @@ std::span<const Scenario> scenarios() {
        prepare_pinning},
       {"recovery", "Larkspur with checkpoints, and a machine lost at its busiest", recovery,
        reference, 300, 1},
+      {"tail", "Larkspur in a team that replaces slow and lost machines", tail, reference, 300, 1},
       {"latency", "A message of 16 B or --bytes, one way", latency, pair, 50, 2},
       {"burst", "Bursts of 2,000 messages of 256 B", burst, pair, 200, 2},
       {"rate", "Windows of 64 small messages, between many pairs at once", rate, {1, 8}, 20, 2},

@@ -12,8 +12,12 @@ void incast(Run& run);
 Outcome<Arguments> prepare_incast(const Options& options, const TrialJob& trial);
 void pinning(Run& run);
 Outcome<Arguments> prepare_pinning(const Options& options, const TrialJob& trial);
-/// Refuses: orrery-bench runs this scenario by itself, and other libraries have no teams.
+/// These two refuse: orrery-bench runs them by itself, and other libraries have no teams.
 void recovery(Run& run);
+void tail(Run& run);
+inline bool runs_in_team(const Scenario& scenario) {
+  return scenario.function == recovery || scenario.function == tail;
+}
 void latency(Run& run);
 void burst(Run& run);
 void rate(Run& run);

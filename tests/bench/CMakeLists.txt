@@ -35,6 +35,7 @@ bench_test(sweep ${bench} sweep --steps 1 --scale 0.002)
 bench_test(Profiles /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/profiles_test.py
            $<TARGET_FILE:orrery_command>)
 bench_test(recovery ${bench} recovery --machines 2 --ranks-per-machine 2 --bind none ${small})
+bench_test(tail ${bench} tail --machines 2 --ranks-per-machine 2 --bind none ${small} --steps 22)
 bench_test(idle ${bench} idle --steps 1)
 bench_test(all-to-all ${bench} all-to-all --machines 9 --bind none)
 set(sanitizers none)
