@@ -67,9 +67,9 @@ int Attempt::run() {
     const StepRecord& record =
         records_[step - 1] = {stepper.step(step).step_ms, std::exchange(pause_s, 0)};
     if (run_.rank == 0) {
-      fmt::print(stderr, "step {:>3} of {}: {:.1f} ms{}\n", step, options_.steps, record.step_ms,
-                 record.pause_s > 0 ? fmt::format(", after a pause of {:.2f} s", record.pause_s)
-                                    : "");
+      fmt::print(
+          stderr, "step {:>3} of {}: {:.1f} ms{}\n", step, options_.steps, record.step_ms,
+          record.pause_s > 0 ? fmt::format(", after a pause of {:.2f} s", record.pause_s) : "");
     }
     if (step < options_.steps) save_if_due(step);
   }
