@@ -1,9 +1,7 @@
 # Reads that the owner answers
 
-**This design is built, but not in the product.** Its code is the commit 5839a276, which the history holds without its changes, so it has to be cherry-picked. It adds about 540 lines to `src`.
-The figures are of an earlier form of it. Its last edits have not been compiled, and nobody else has tried to break it.
-
-**The design.** A read of up to 64 KB is asked of its owner, in a pair ring or on a direct connection, if that is likely to be in the library. On any doubt the agents serve it.
+**Decision.** A read of up to 64 KB is asked of its owner, in a pair ring or on a direct connection, if that is likely to be in the library. On any doubt the agents serve it.
+[The data path](../docs/data-path.md#short-reads) has the rules.
 
 ## The problem
 

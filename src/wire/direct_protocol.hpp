@@ -94,6 +94,8 @@ using KeptSendsByPlace = std::array<KeptSends, direct_limit>;
 enum class DirectKind : std::uint16_t {
   message,
   synchronous,  ///< A message that only a waiting receive may take.
+  read,         ///< These two are as in a pair ring.
+  data,
 };
 
 /// Followed by `length` bytes.

@@ -29,6 +29,14 @@ enum class PairRecord : std::uint32_t {
   offer,         ///< A message that only a waiting receive may take. See OfferWord.
   pooled_offer,  ///< The same, with a PooledPayload in place of its bytes.
   enquiry,       ///< Asks whether such an offer would be taken.
+  read,          ///< Its payload is a ReadRequest, and its tag a serial.
+  data,          ///< Answers the read with that serial. Without a payload, it refuses that.
+};
+
+struct ReadRequest {
+  Key key;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
 };
 
 /// It follows the record's word, and the payload follows it.

@@ -12,6 +12,8 @@ namespace {
 constexpr wire::PeerId self{{0}, {0}};
 constexpr wire::PeerId peer{{1}, {0}};
 constexpr std::uint32_t capacity = 8 * kibibyte;
+constexpr wire::Extent region{mebibyte, 16 * kibibyte};
+constexpr std::size_t read_bytes = 8;
 const std::vector<std::byte> zeroes(wire::direct_payload_limit + 1);
 
 /// What is sent in place 1 comes in at place 0, which is the endpoint's.
@@ -57,6 +59,13 @@ struct Rank final : core::MatcherHost, core::PairHost, core::DirectHost {
       require(kept.empty(), "no message passes one that is kept");
     }
   }
+  void read() {
+    const wire::AccessCommand command{.mode = wire::AccessMode::read,
+                                      .request = {++requests},
+                                      .peer = peer,
+                                      .buffer = {page_bytes, read_bytes}};
+    if (direct.read(command, {})) asked.insert(command.request);
+  }
 
   Copy copy_out(const wire::CompletionReport& /*report*/, ByteView /*payload*/,
                 std::size_t /*length*/) override {
@@ -65,7 +74,21 @@ struct Rank final : core::MatcherHost, core::PairHost, core::DirectHost {
   void complete(const wire::CompletionReport& report) override {
     require(report.request.value == 0 || kept.erase(report.request) == 1, "a send ends once");
   }
+  void complete_read(const wire::CompletionReport& report, ByteView bytes) override {
+    require(asked.erase(report.request) == 1 && bytes.size() == read_bytes,
+            "a read ends once, and with its length");
+  }
+  bool read_buffer(std::uint64_t address, ByteSpan into) override {
+    require(region.holds(address - region.address, into.size()), "only a region is read");
+    std::ranges::fill(into, std::byte{});
+    return true;
+  }
   void submit(ByteView command) override {
+    if (static_cast<wire::CommandKind>(command.front()) == wire::CommandKind::access) {
+      require(asked.erase(take<wire::AccessCommand>(command).value().request) == 1,
+              "only what is asked is repeated");
+      return;
+    }
     if (static_cast<wire::CommandKind>(command.front()) != wire::CommandKind::send) return;
     repeats.push_back(take<wire::SendCommand>(command).value().request);
     require(kept.erase(repeats.back()) == 1, "only what is kept is repeated");
@@ -74,8 +97,7 @@ struct Rank final : core::MatcherHost, core::PairHost, core::DirectHost {
   std::unique_ptr<core::PairMemory> map_ring(const wire::PairNotice& /*notice*/) override {
     return nullptr;
   }
-  bool is_resident(wire::Extent /*buffer*/) override { return false; }
-  bool read_buffer(std::uint64_t /*address*/, ByteSpan /*into*/) override { return false; }
+  bool is_resident(wire::Extent /*buffer*/) override { return true; }
   bool write_buffer(std::uint64_t /*address*/, ByteView /*bytes*/) override { return false; }
   bool can_fill(wire::Extent /*buffer*/) override { return false; }
   ByteView view_pool(wire::PeerId /*source*/, wire::PooledPayload /*payload*/) override {
@@ -87,6 +109,7 @@ struct Rank final : core::MatcherHost, core::PairHost, core::DirectHost {
 
   std::uint32_t requests = 0;
   std::set<wire::RequestId> kept;
+  std::set<wire::RequestId> asked;
   std::vector<wire::RequestId> repeats;
   wire::KeptSends shown{};
   Sockets sockets;
@@ -107,12 +130,13 @@ ByteView some_payload(Input& input) {
 void run(Input input) {
   Rank rank;
   rank.matcher.apply(bytes_of(wire::NewsNotice{}));
+  rank.rings.reads().readable_regions().emplace(Key{1}, region);
   const auto other_end =
       std::make_unique<core::DirectStream>(rank.sockets, wire::DirectNotice{.place = 1});
   wire::DirectMark& taken = rank.status.direct_marks[0].taken;
   for (Instant now; !input.empty(); now += 100us) {
     if (!rank.sockets.is_open) rank.open();
-    switch (input.below(12)) {
+    switch (input.below(15)) {
       case 0:
       case 1:
       case 2:
@@ -120,6 +144,7 @@ void run(Input input) {
                         .acknowledged = input.below<std::uint32_t>(16),
                         .declined = input.below<std::uint32_t>(64),
                         .wants_answer = input.one_in(2),
+                        .kind = static_cast<wire::DirectKind>(input.among({0, 0, 0, 1, 2, 9})),
                         .context = {input.below<std::uint32_t>(4) << 30}},
                        some_payload(input));
         other_end->flush();
@@ -127,7 +152,10 @@ void run(Input input) {
       case 3:
       case 4: rank.send(some_payload(input), rank.requests % 2 == 0); break;
       case 5: input.spoil(rank.sockets.incoming.bytes(), 4); break;
-      case 6: rank.direct.tick(); break;
+      case 6:
+        rank.direct.tick();
+        rank.rings.expire(now);
+        break;
       case 7:
         rank.matcher.execute(wire::ReceiveCommand{.waits = 0, .source = wire::any_peer});
         break;
@@ -136,6 +164,18 @@ void run(Input input) {
           rank.direct.note_completion(request);
         rank.sockets.most_at_once = input.among<std::size_t>({SIZE_MAX, SIZE_MAX, 1000, 7});
         break;
+      case 9: rank.read(); break;
+      case 10:
+        other_end->add({.kind = wire::DirectKind::read},
+                       bytes_of(wire::ReadRequest{
+                           {input.below(3)}, 128 * input.below(256), 64 * input.below(256)}));
+        other_end->flush();
+        break;
+      case 11:
+        other_end->add({.kind = wire::DirectKind::data, .tag = {input.below(4)}},
+                       ByteView{zeroes}.first(read_bytes * input.below(3)));
+        other_end->flush();
+        break;
       default: rank.direct.poll(now, input.among<std::size_t>({SIZE_MAX, 1})); rank.direct.answer();
     }
     require(rank.status.kept_bytes <= capacity &&
@@ -143,7 +183,9 @@ void run(Input input) {
             "what is kept stays within what the agent has set aside");
   }
   rank.direct.note_command(wire::LeaveCommand{});
-  require(rank.kept.empty() && !rank.sockets.is_open, "a closed connection keeps nothing");
+  rank.rings.reads().repeat_all();
+  require(rank.kept.empty() && rank.asked.empty() && !rank.sockets.is_open,
+          "a closed connection keeps nothing");
 }
 
 }  // namespace orrery::fuzz

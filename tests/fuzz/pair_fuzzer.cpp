@@ -75,6 +75,9 @@ struct Rank final : core::MatcherHost, core::PairHost {
     require(block.holds(address - block.address, bytes.size()), "a chunk stays within its buffer");
     return true;
   }
+  void complete_read(const wire::CompletionReport& /*report*/, ByteView /*bytes*/) override {
+    require(false, "only a read that was asked for ends");
+  }
   bool can_fill(wire::Extent /*buffer*/) override { return true; }
   ByteView view_pool(wire::PeerId /*source*/, wire::PooledPayload payload) override {
     const ByteView pool{*bad.bytes};

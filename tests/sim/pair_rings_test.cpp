@@ -44,7 +44,7 @@ std::string first_violation(Pairs::Bug bug) {
 TEST(Simulation, BugsThatArePlantedInPairRingsAreCaught) {
   using enum Pairs::Bug;
   for (const Pairs::Bug bug : {skips_seal, skips_ring, admits_early, loses_wake_up, never_ticks,
-                               drops_chunk, never_withdraws})
+                               drops_chunk, serves_withdrawn, never_withdraws})
     EXPECT_THAT(first_violation(bug), testing::StartsWith("promise")) << static_cast<int>(bug);
 }
 

@@ -1,5 +1,7 @@
 #include "core/match/direct_connection.hpp"
 
+#include <functional>
+
 #include "wire/contexts.hpp"
 
 namespace orrery::core {
@@ -66,6 +68,13 @@ bool DirectConnection::try_to_send(const wire::SendCommand& command, ByteView pa
   return true;
 }
 
+bool DirectConnection::try_to_read(const wire::AccessCommand& command, DirectPolicy::Place place) {
+  if (!parts_.receiver.reads().read(command, true, std::bind_front(&DirectConnection::ask, this)))
+    return false;
+  if (!parts_.policy.may_hold() || place == DirectPolicy::Place::first) write_held();
+  return true;
+}
+
 void DirectConnection::write_held() {
   std::size_t count = 0;
   for (; count < unwritten_.size() && has_room_for(unwritten_[count].size()); ++count) {
@@ -121,8 +130,12 @@ std::size_t DirectConnection::poll(Instant now, std::size_t most) {
   for (; count < most; ++count) {
     const auto incoming = stream_.front();
     if (!incoming) break;
-    take_answer(incoming->record);
-    if (!take_message(*incoming, now)) break;
+    if (incoming->record.kind >= DirectKind::read) {
+      take_read_or_data(*incoming);
+    } else {
+      take_answer(incoming->record);
+      if (!take_message(*incoming, now)) break;
+    }
     stream_.pop();
   }
   if (has_unwritten()) write_held();
@@ -221,6 +234,29 @@ bool DirectConnection::take_message(const DirectStream::Incoming& incoming, Inst
   }
   owes_answer_ |= owes_acknowledgement_ && record.wants_answer != 0;
   return true;
+}
+
+bool DirectConnection::ask(Tag serial, ByteView request) {
+  if (!stream_.takes_record()) return false;
+  stream_.add({.kind = DirectKind::read, .tag = serial}, request);
+  return true;
+}
+
+/// A reader that leaves no room for the answer gets none.
+void DirectConnection::take_read_or_data(const DirectStream::Incoming& incoming) {
+  const auto& [record, payload] = incoming;
+  ShortReads& reads = parts_.receiver.reads();
+  if (record.kind == DirectKind::data) {
+    if (reads.take_answer(peer(), opened_.incarnation, record.tag, payload,
+                          std::bind_front(&DirectConnection::ask, this))) {
+      ++successes_;
+    }
+  } else if (stream_.takes_record()) {
+    const wire::Extent part = reads.locate(payload);
+    const ByteSpan bytes = std::span{answer_}.first(part.length);
+    const bool is_copied = !bytes.empty() && reads.copy(part.address, bytes);
+    stream_.add({.kind = DirectKind::data, .tag = record.tag}, is_copied ? bytes : ByteSpan{});
+  }
 }
 
 /// The message is kept for a later try, since a sender that is stopped can't repeat it.

@@ -17,7 +17,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "core/match/backoff.hpp"
 #include "core/match/direct_policy.hpp"
 
 namespace orrery::core {
@@ -43,10 +42,12 @@ class DirectConnection {
   }
   [[nodiscard]] bool owes_answer() const { return owes_answer_; }
 
-  [[nodiscard]] bool has_unwritten() const { return !unwritten_.empty(); }
+  [[nodiscard]] bool has_unwritten() const { return !unwritten_.empty() || stream_.has_unsent(); }
 
   /// For a message that suits the connection. False if the caller has to submit the command.
   bool try_to_send(const wire::SendCommand& command, ByteView payload, DirectPolicy::Place place);
+  /// The same for a read.
+  bool try_to_read(const wire::AccessCommand& command, DirectPolicy::Place place);
   /// Writes as many of the messages that are held as there is room for.
   void write_held();
   /// For a command that the caller is about to submit. Only if it `is_counted` may the next message
@@ -84,6 +85,8 @@ class DirectConnection {
   void take_answer(const wire::DirectRecord& record);
   /// False if it has to wait for room, for its receive, or for an earlier message.
   bool take_message(const DirectStream::Incoming& incoming, Instant now);
+  bool ask(Tag serial, ByteView request);
+  void take_read_or_data(const DirectStream::Incoming& incoming);
   bool decline(std::uint32_t count);
   void give_up_waiting();
   void repeat();
@@ -116,6 +119,8 @@ class DirectConnection {
   bool owes_answer_ = false;  ///< The same, and the peer waits for it.
 
   DirectStream stream_;
+  /// A region may change while it is read, so an answer is summed and sent from this copy.
+  std::array<std::byte, ShortReads::longest> answer_;
 };
 
 }  // namespace orrery::core

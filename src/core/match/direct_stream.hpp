@@ -32,6 +32,7 @@ class DirectStream {
   /// Only if it `takes_record`. It fills in the length and the checksums, and keeps a copy of a
   /// short record, and of what the socket has no room for.
   void add(wire::DirectRecord record, ByteView payload);
+  [[nodiscard]] bool has_unsent() const { return !unsent_.empty(); }
   /// Sends what it keeps. It follows the last `add`.
   void flush() {
     if (!unsent_.empty()) send_with({});

@@ -31,7 +31,11 @@ class PairHost {
   /// Comes before each batch of messages. After a no, those stay where they are.
   virtual bool finds_memory() { return true; }
 
-  // These are for the buffer of an unfinished request. Any may fail, which leaves it to the agent.
+  /// Copies the bytes to the report's address, and then completes the request.
+  virtual void complete_read(const wire::CompletionReport& report, ByteView bytes) = 0;
+
+  // These are for a region, or the buffer of an unfinished request. Any may fail, which leaves that
+  // to the agent.
   /// Whether it can be copied without waiting for a page.
   virtual bool is_resident(wire::Extent buffer) = 0;
   virtual bool read_buffer(std::uint64_t address, ByteSpan into) = 0;
@@ -66,12 +70,14 @@ class PolledWords {
   [[nodiscard]] bool carry_all_traffic() const {
     return streak_.load(std::memory_order_relaxed) >= 3;
   }
-  /// Whether `RingTransfers::advance` has anything to do.
+  /// Whether `PairRings::advance` has anything to do.
   [[nodiscard]] bool has_transfers() const {
-    return has_transfers_.load(std::memory_order_relaxed);
+    return has_transfers_.load(std::memory_order_relaxed) ||
+           has_reads_.load(std::memory_order_relaxed);
   }
 
   void set_has_transfers(bool has) { has_transfers_.store(has, std::memory_order_relaxed); }
+  void set_has_reads(bool has) { has_reads_.store(has, std::memory_order_relaxed); }
   /// Any thread may call this. It then takes a longer streak to carry all traffic.
   void note_vain_wait() { streak_.store(-32, std::memory_order_relaxed); }
   void note_message() {
@@ -90,6 +96,7 @@ class PolledWords {
   std::atomic<std::size_t> count_ = 0;
   std::atomic<int> streak_ = 0;
   std::atomic<bool> has_transfers_ = false;
+  std::atomic<bool> has_reads_ = false;
   std::array<std::atomic<std::uint32_t*>, limit> words_{};
 };
 

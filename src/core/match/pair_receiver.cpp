@@ -168,9 +168,20 @@ inline void PairReceiver::pass_on(const Ring& ring, const wire::PairEnvelope& en
 
 /// The envelope is a copy, which the sender can't change.
 void PairReceiver::take_rare(Ring& ring, wire::PairEnvelope envelope, ByteView payload) {
-  if (envelope.kind != wire::PairRecord::chunk) return judge_offer(ring, envelope, payload);
-  if (transfers_.take_chunk(ring.source, envelope.tag.value, envelope.immediate, payload))
+  if (envelope.kind == wire::PairRecord::read) {
+    sender_.answer(ring.source, envelope.tag, reads_.locate(payload));
+  } else if (envelope.kind == wire::PairRecord::data) {
+    reads_.take_answer(ring.source, ring.incarnation, envelope.tag, payload,
+                       [&](Tag serial, ByteView request) {
+                         // The answer needs the room of the one that has just been copied.
+                         make_room(ring);
+                         return sender_.ask(ring.source, serial, request);
+                       });
+  } else if (envelope.kind != wire::PairRecord::chunk) {
+    judge_offer(ring, envelope, payload);
+  } else if (transfers_.take_chunk(ring.source, envelope.tag.value, envelope.immediate, payload)) {
     make_room(ring);
+  }
 }
 
 /// The send succeeds with the verdict, so the buffer is looked at before that. But no byte of it

@@ -17,6 +17,7 @@
 
 #include "core/match/matcher.hpp"
 #include "core/match/ring_transfers.hpp"
+#include "core/match/short_reads.hpp"
 
 namespace orrery::core {
 
@@ -85,6 +86,7 @@ class PairReceiver {
   /// Whether such a message would now be copied into a waiting receive, at once and for good.
   [[nodiscard]] bool has_taker(Context context, wire::PeerId source, Tag tag, std::uint64_t length);
   void take(const wire::Arrival& arrival, ByteView payload);
+  ShortReads& reads() { return reads_; }
   /// For a message of this endpoint's to itself, which is then over. False if nothing has happened.
   bool take_own(const wire::SendCommand& command, ByteView payload);
 
@@ -143,6 +145,7 @@ class PairReceiver {
   PolledWords& words_;
   PairSender& sender_;
   RingTransfers& transfers_;
+  ShortReads reads_{host_, words_};
   reserve::Map<wire::PeerId, Ring> rings_;
   reserve::Vector<Ring*> polled_;
   std::uint64_t capacity_ = 0;  ///< Of all rings.

@@ -14,6 +14,14 @@ Record peek(ByteView record) {
 
 }  // namespace
 
+bool PairRings::read(const wire::AccessCommand& command) {
+  return sender_.is_neighbour(command.peer) && sender_.may_ask(command.peer) &&
+         reads().read(command, sender_.is_attentive(command.peer),
+                      [&](Tag serial, ByteView request) {
+                        return sender_.ask(command.peer, serial, request);
+                      });
+}
+
 bool PairRings::apply(ByteView notice) {
   if (static_cast<wire::ReportKind>(notice.front()) == wire::ReportKind::pair)
     return apply(peek<wire::PairNotice>(notice));

@@ -26,6 +26,19 @@ class PairRings {
   PairSender& sender() { return sender_; }
   PairReceiver& receiver() { return receiver_; }
   RingTransfers& transfers() { return transfers_; }
+  ShortReads& reads() { return receiver_.reads(); }
+
+  /// For a read that suits ShortReads. False if the caller has to submit the command.
+  bool read(const wire::AccessCommand& command);
+  // These two are as in RingTransfers, and cover the short reads too.
+  void advance(Instant now) {
+    transfers_.advance(now);
+    reads().expire(now);
+  }
+  void expire(Instant now) {
+    transfers_.expire(now);
+    reads().expire(now);
+  }
 
   /// The host calls this instead of `Matcher::apply`. False if it has found no memory for the
   /// messages that must come first, and has to bring the same notice again.
@@ -44,6 +57,11 @@ class PairRings {
   /// come must see those that lie in the rings.
   template <typename Command>
   void execute(const Command& command) {
+    if constexpr (std::is_same_v<Command, wire::CancelCommand> ||
+                  std::is_same_v<Command, wire::AcknowledgeCommand> ||
+                  std::is_same_v<Command, wire::LeaveCommand>) {
+      reads().repeat_all();
+    }
     if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) {
       if (command.waits == 0) receiver_.poll_all();
     } else if constexpr (std::is_same_v<Command, wire::StopReceivingCommand> ||

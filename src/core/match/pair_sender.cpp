@@ -114,18 +114,54 @@ std::size_t PairSender::room_for_chunk(wire::PeerId peer) {
   return pair->writer->has_room(length + capacity / 4) ? length : 0;
 }
 
-/// Chunks are in no order with messages, so they may go while the ring is shut to those.
-bool PairSender::send_chunk(wire::PeerId peer, std::uint64_t serial, std::uint64_t offset,
-                            wire::Extent bytes) {
+template <typename Read>
+bool PairSender::write_aside(wire::PeerId peer, const wire::PairEnvelope& envelope,
+                             std::size_t length, Read read) {
   Pair* pair = find(peer);
-  if (pair == nullptr || !pair->writer || !pair->writer->has_room(bytes.length)) return false;
-  const auto outcome =
-      pair->writer->fill({.kind = wire::PairRecord::chunk, .tag = {serial}, .immediate = offset},
-                         bytes.length, [&](ByteSpan part, std::size_t from) {
-                           return host_.read_buffer(bytes.address + from, part);
-                         });
+  if (pair == nullptr || !pair->writer || length > pair->writer->ring().payload_limit() ||
+      !pair->writer->has_room(length)) {
+    return false;
+  }
+  const auto outcome = pair->writer->fill(envelope, length, read);
   return outcome == wire::PairWriter::Outcome::published ||
          follow_up(*pair, outcome) == Route::ring;
+}
+
+bool PairSender::write_aside(wire::PeerId peer, const wire::PairEnvelope& envelope,
+                             wire::Extent bytes) {
+  return write_aside(peer, envelope, bytes.length, [&](ByteSpan part, std::size_t from) {
+    return host_.read_buffer(bytes.address + from, part);
+  });
+}
+
+bool PairSender::send_chunk(wire::PeerId peer, std::uint64_t serial, std::uint64_t offset,
+                            wire::Extent bytes) {
+  return write_aside(peer, {.kind = wire::PairRecord::chunk, .tag = {serial}, .immediate = offset},
+                     bytes);
+}
+
+bool PairSender::may_ask(wire::PeerId owner) {
+  Pair& pair = pair_with(owner);
+  if (!pair.writer) want(pair, 0);
+  return pair.writer.has_value();
+}
+
+bool PairSender::ask(wire::PeerId owner, Tag serial, ByteView request) {
+  return write_aside(owner, {.kind = wire::PairRecord::read, .tag = serial}, request.size(),
+                     [&](ByteSpan part, std::size_t from) {
+                       copy_bytes(part.data(), request.subspan(from, part.size()));
+                       return true;
+                     });
+}
+
+/// The reader has waited long enough for its own ring, so one for the answers is asked for at once.
+void PairSender::answer(wire::PeerId reader, Tag serial, wire::Extent bytes) {
+  const wire::PairEnvelope envelope{.kind = wire::PairRecord::data, .tag = serial};
+  if (write_aside(reader, envelope, bytes)) return;
+  write_aside(reader, envelope, {});
+  Pair& pair = pair_with(reader);
+  if (!pair.writer || bytes.length > pair.writer->ring().payload_limit())
+    want(pair, wire::PairRing::payloads_in_a_ring * bytes.length, usual_messages_before_ring);
 }
 
 void PairSender::wake(wire::PeerId peer) {

@@ -114,6 +114,11 @@ class PairSender {
   std::size_t room_for_chunk(wire::PeerId peer);
   bool send_chunk(wire::PeerId peer, std::uint64_t serial, std::uint64_t offset,
                   wire::Extent bytes);
+  /// Whether the pair has a ring. If not, the read counts towards one.
+  bool may_ask(wire::PeerId owner);
+  /// These two write the records of ShortReads.
+  bool ask(wire::PeerId owner, Tag serial, ByteView request);
+  void answer(wire::PeerId reader, Tag serial, wire::Extent bytes);
   void wake(wire::PeerId peer);
   /// Whether that neighbour has this endpoint's send pool, which comes with a ring. The caller has
   /// a long message, for which a first ring is worth asking at once.
@@ -184,6 +189,11 @@ class PairSender {
            pair.memory->peer_is_alive();
   }
   static bool takes_offer(Pair& pair, Context context, std::size_t length);
+  /// For a record that is in no order with messages, and so may go while the ring is shut to those.
+  template <typename Read>
+  bool write_aside(wire::PeerId peer, const wire::PairEnvelope& envelope, std::size_t length,
+                   Read read);
+  bool write_aside(wire::PeerId peer, const wire::PairEnvelope& envelope, wire::Extent bytes);
   Pair& add(wire::PeerId peer);
   /// The message counts for `weight` of those that have to come before the pair asks.
   void want(Pair& pair, std::uint64_t capacity, std::uint32_t weight = 1);

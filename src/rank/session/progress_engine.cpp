@@ -66,6 +66,23 @@ bool ProgressEngine::poll_sockets(bool is_test) {
   return true;
 }
 
+bool ProgressEngine::answer_reads(Instant now) {
+  channel_.note_test(now);
+  if (!reports_.has_input() && !reports_.has_transfers() && !reports_.sockets().is_in_use())
+    return false;
+  const Lock held(lock_, std::try_to_lock);
+  if (!held || reports_.pairs() == nullptr) return false;
+  const std::uint64_t before = reports_.pairs()->reads().requests_seen();
+  const bool had_input = reports_.has_input();
+  take_reports();
+  if (read_sockets(Caller::application, now)) reports_.answer_directly();
+  if (reports_.has_transfers()) advance_transfers();
+  // This thread may have taken what another was about to be woken for.
+  if (had_input) wake_sleepers();
+  delegate_due_tasks();
+  return reports_.pairs() != nullptr && reports_.pairs()->reads().requests_seen() != before;
+}
+
 bool ProgressEngine::read_sockets(Caller caller, Instant now) {
   if (!reports_.sockets().is_in_use() || reports_.is_starved()) return false;
   // Requests may also end as the reader begins to starve.
@@ -87,8 +104,13 @@ Duration ProgressEngine::prepare_sockets_for(Duration nap, bool is_loan) {
 
 void ProgressEngine::advance_transfers() {
   const Instant now = Clock::now();
-  transfers_advanced_at_.store(now, std::memory_order_relaxed);
+  watch_transfers(now);
   reports_.advance_transfers(now);
+}
+
+void ProgressEngine::watch_transfers(Instant now) {
+  transfers_advanced_at_.store(now, std::memory_order_relaxed);
+  channel_.note_test(now);
   if (!std::exchange(watches_transfers_, true)) lock_.call_progress_thread();
 }
 
@@ -97,7 +119,8 @@ Duration ProgressEngine::tend_transfers() {
   if (!watches_transfers_ && !reports_.has_transfers()) return 1h;
   const Instant now = Clock::now();
   reports_.expire_transfers(now);
-  watches_transfers_ = now < transfers_advanced_at_.load() + 2 * transfer_tick;
+  watches_transfers_ =
+      reports_.has_transfers() || now < transfers_advanced_at_.load() + 2 * transfer_tick;
   return watches_transfers_ ? transfer_tick : 1h;
 }
 

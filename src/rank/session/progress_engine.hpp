@@ -59,6 +59,8 @@ class ProgressEngine {
   }
   /// False if it has not looked.
   bool poll_sockets(bool is_test);
+  /// For a thread that waits at another session. Returns whether a read has been asked of this one.
+  bool answer_reads(Instant now);
   /// Changes whenever a request may have finished.
   [[nodiscard]] std::uint64_t news() const { return news_.load(std::memory_order_acquire); }
   [[nodiscard]] Instant transfers_advanced_at() const { return transfers_advanced_at_.load(); }
@@ -80,6 +82,8 @@ class ProgressEngine {
     burst_ended_at_.store({}, std::memory_order_relaxed);
     return end;
   }
+  /// Has the progress thread give transfers and short reads up if nobody else looks after them.
+  void watch_transfers(Instant now);
   void take_reports();
   /// The same for a thread that can't advance tasks.
   void drain();

@@ -61,7 +61,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   [[nodiscard]] bool expects_neighbour() const { return pair_words_.carry_all_traffic(); }
   /// A thread has kept its core for that in vain, and may be sharing it with the sender.
   void note_vain_wait() { pair_words_.note_vain_wait(); }
-  /// Whether a long message is on its way through a pair ring. Any thread may ask.
+  /// Whether chunks or the answers to short reads are on their way. Any thread may ask.
   [[nodiscard]] bool has_transfers() const { return pair_words_.has_transfers(); }
   /// The progress thread's batch ends at the first payload, which it is to place next.
   void read(Caller caller);
@@ -126,12 +126,12 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
 
   /// Null without a matcher. Only `read` and `execute` may read the rings.
   core::PairRings* pairs() { return pairs_ ? &*pairs_ : nullptr; }
-  // These two are as in RingTransfers.
+  // These two are as in PairRings.
   void advance_transfers(Instant now) {
-    run_matcher([&] { pairs_->transfers().advance(now); });
+    run_matcher([&] { pairs_->advance(now); });
   }
   void expire_transfers(Instant now) {
-    run_matcher([&] { pairs_->transfers().expire(now); });
+    run_matcher([&] { pairs_->expire(now); });
   }
   /// As in PairReceiver.
   bool take_own(const wire::SendCommand& command, ByteView payload) {
@@ -154,6 +154,10 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   // These are as in DirectConnections.
   bool send_directly(wire::SendCommand& command, ByteView payload,
                      std::optional<Instant> end_of_last_burst);
+  /// False if the caller has to submit the command.
+  bool ask_owner(const wire::AccessCommand& command, std::optional<Instant> end_of_last_burst);
+  /// Null without a matcher.
+  auto* readable_regions() { return pairs_ ? &pairs_->reads().readable_regions() : nullptr; }
   /// Any thread may ask. It may also hold once they have been written.
   [[nodiscard]] bool holds_sends() const { return holds_sends_.load(std::memory_order_relaxed); }
   void write_held_sends() {
@@ -164,6 +168,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   /// For a peer that has left, and is in no group.
   void forget(wire::PeerId peer) {
     if (pairs_) pairs_->sender().forget(peer);
+    if (pairs_) pairs_->reads().forget(peer);
     if (direct_) direct_->forget(peer);
   }
   void answer_directly() {
@@ -197,6 +202,8 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
       give_up();
     }
   }
+  template <typename Post>
+  bool post_directly(std::optional<Instant> end_of_last_burst, Post post);
   bool has_message_for(const wire::ReceiveCommand& command);
   /// Comes before each step that takes something in, which may need so much beyond the usual.
   bool finds_memory(std::size_t further_bytes);
@@ -224,6 +231,9 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   }
   void note_tentative(wire::RequestId /*request*/) override { placer_.note_tentative(); }
   void complete(const wire::CompletionReport& report) override;
+  void complete_read(const wire::CompletionReport& report, ByteView bytes) override {
+    placer_.pass_on(report, bytes);
+  }
   void submit(ByteView command) override;
   void fetch(const wire::FetchCommand& command) override;
   void prefetch(wire::RequestId request, std::uint64_t address) override;

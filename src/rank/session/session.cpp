@@ -104,6 +104,7 @@ Session::Session(bootstrap::Placement placement, Arena& arena, SendPool send_poo
 }
 
 Session::~Session() {
+  region_owner_.retire();
   watchdog_.stop();
   progress_thread_.stop();
   background_.stop();

@@ -30,6 +30,7 @@
 #include "rank/session/intent.hpp"
 #include "rank/session/peer_log.hpp"
 #include "rank/session/progress_thread.hpp"
+#include "rank/session/region_owner.hpp"
 #include "rank/session/report_reader.hpp"
 #include "rank/session/request_table.hpp"
 #include "rank/session/session_lock.hpp"
@@ -458,6 +459,7 @@ class Session final : ReportSink, TaskSink {
   Result<> leave_result_;  ///< Under that mutex.
   ReportReader reports_{*channel_, lock_, attachment_.socket, commands_, memory_map_, *this};
   ProgressEngine progress_{parts(), *this};
+  RegionOwner region_owner_{progress_, fork_guard_};
   Waits waits_{parts(), channel_, attachment_.work_bell, progress_};
   BackgroundWork background_{parts(), progress_, waits_};
   ProgressThread progress_thread_{*channel_};

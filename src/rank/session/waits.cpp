@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/epoll.h>
 
+#include "rank/session/region_owner.hpp"
 #include "rank/session/test_policy.hpp"
 #include "rank/session/wait_policy.hpp"
 
@@ -65,10 +66,12 @@ bool Waits::spin_then_sleep(const std::function<bool()>& holds, const Deadline& 
   for (; !deadline.passed(now); now = Clock::now()) {
     const unsigned core = ::sched_getcpu();
     const Move move = policy.next(now);
-    const bool keeps_core =
-        has_own_core ? watches_short_cut() && (move == Move::spin || reports_.has_transfers() ||
-                                               (move == Move::yield && !board_.has_busy_lanes(now)))
-                     : keeps_shared_core(now - start);
+    const bool is_asked = RegionOwner::answer_beside(progress_, now);
+    const bool keeps_core = has_own_core
+                                ? (is_asked || watches_short_cut()) &&
+                                      (move == Move::spin || reports_.has_transfers() ||
+                                       (move == Move::yield && !board_.has_busy_lanes(now)))
+                                : keeps_shared_core(now - start);
     const bool holds_on =
         keeps_core && (move == Move::spin || !has_own_core || reports_.has_transfers());
     if (holds_on) offer.reset();

@@ -56,6 +56,26 @@ TEST_F(DirectConnections, ASynchronousSendWaitsForItsReceiveAndHoldsNothingUp) {
   }
 }
 
+TEST_F(DirectConnections, AReadIsAnsweredByItsOwnerOrElseByTheAgents) {
+  const Operation& exposure = receiver.expose(page_bytes, Access::read);
+  ASSERT_EQ(world.outcome(exposure), Cause::none);
+  const auto read = [&](std::uint64_t offset) {
+    return world.outcome(
+        sender.access(receiver.id(), exposure.region,
+                      {.mode = wire::AccessMode::read, .offset = offset, .length = 64}));
+  };
+  EXPECT_EQ(read(0), Cause::none);
+  EXPECT_EQ(read(page_bytes), Cause::out_of_bounds);
+  EXPECT_EQ(read(64), Cause::none);
+  EXPECT_EQ(sender.library().pairs().answered_reads, 2);
+  world.stop(receiver);
+  EXPECT_EQ(read(128), Cause::none);
+  world.resume(receiver);
+  ASSERT_EQ(world.outcome(receiver.withdraw(*exposure.region)), Cause::none);
+  EXPECT_EQ(read(0), Cause::bad_key);
+  EXPECT_EQ(sender.library().pairs().answered_reads, 2);
+}
+
 TEST_F(DirectConnections, AHaloGoesDirectlyStraightAfterABlock) {
   const std::uint64_t before = sent_directly(sender);
   const Operation& block = sender.send(receiver.id(), {.length = mebibyte, .tag = {1}});

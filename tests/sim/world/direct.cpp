@@ -25,6 +25,15 @@ bool Direct::send(wire::SendCommand& command, Operation& operation) {
   return true;
 }
 
+bool Direct::read(const wire::AccessCommand& command) {
+  if (!world_.messages_before_connection) return false;
+  connections().end_burst(has_bad_luck(4) ? Instant::max() : Instant{});
+  if (!connections().is_worth_asking_owner(command) || !connections().read(command, world_.now()))
+    return false;
+  connections().write_held();
+  return true;
+}
+
 bool Direct::take_report(ByteView record) {
   if (!world_.messages_before_connection || process_.is_attaching()) return false;
   switch (static_cast<wire::ReportKind>(record.front())) {

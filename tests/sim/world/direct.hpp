@@ -34,6 +34,8 @@ class Direct final : core::DirectHost, core::DirectSockets, Station {
   void adopt(std::uint64_t serial, const SocketHandle& socket);
   /// False if the command has to be submitted, as this has changed it.
   bool send(wire::SendCommand& command, Operation& operation);
+  /// The same for an access.
+  bool read(const wire::AccessCommand& command);
   template <typename Command>
   void note_command(const Command& command) {
     connections().note_command(command);

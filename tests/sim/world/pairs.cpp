@@ -18,8 +18,8 @@ std::uint64_t key_of(std::uint64_t serial, bool is_for_sender) {
 
 class Pairs::Memory final : public core::PairMemory {
  public:
-  Memory(std::shared_ptr<std::vector<Cell>> cells, Pairs& peer)
-      : cells_(std::move(cells)), peer_(peer) {}
+  Memory(std::shared_ptr<std::vector<Cell>> cells, Pairs& own, Pairs& peer)
+      : cells_(std::move(cells)), own_(own), peer_(peer) {}
 
   [[nodiscard]] std::byte* start() const override {
     return reinterpret_cast<std::byte*>(cells_->data());
@@ -28,10 +28,13 @@ class Pairs::Memory final : public core::PairMemory {
     return peer_.process_.state != Process::State::dead ||
            peer_.world_.pair_bug == Bug::ignores_death;
   }
+  /// No time passes in a post, so only a read has any use for that hint. It is often wrong.
+  [[nodiscard]] bool peer_is_attentive() const override { return own_.is_reading_; }
   [[nodiscard]] Pairs& peer() const { return peer_; }
 
  private:
   std::shared_ptr<std::vector<Cell>> cells_;
+  Pairs& own_;
   Pairs& peer_;
 };
 
@@ -39,8 +42,10 @@ bool Pairs::share(Pairs& sender, Pairs& receiver, const wire::PairNotice& notice
   if (sender.has_bad_luck()) return false;
   const auto cells = std::make_shared<std::vector<Cell>>(
       wire::PairRing::bytes_for(notice.capacity) / sizeof(Cell));
-  sender.handed_over_[key_of(notice.number, true)] = std::make_unique<Memory>(cells, receiver);
-  receiver.handed_over_[key_of(notice.number, false)] = std::make_unique<Memory>(cells, sender);
+  sender.handed_over_[key_of(notice.number, true)] =
+      std::make_unique<Memory>(cells, sender, receiver);
+  receiver.handed_over_[key_of(notice.number, false)] =
+      std::make_unique<Memory>(cells, receiver, sender);
   return true;
 }
 
@@ -75,6 +80,34 @@ std::optional<wire::CompletionReport> Pairs::send(const wire::SendCommand& comma
   if (route != core::PairSender::Route::ring) return offer(command, operation, copy);
   world_.timeline.trace("{} is in its pair's ring", operation);
   return sender.report_of(command);
+}
+
+bool Pairs::read(const wire::AccessCommand& command, const Operation& operation) {
+  is_reading_ = true;
+  const bool is_asked =
+      process_.library().direct().read(command) ||
+      (world_.messages_before_ring && core::ShortReads::suits(command) && rings().read(command));
+  is_reading_ = false;
+  if (!is_asked) return false;
+  world_.timeline.trace("{} is asked of its owner", operation);
+  advance_soon();
+  return true;
+}
+
+void Pairs::note_region(const Region& region) {
+  auto& readable = rings().reads().readable_regions();
+  if (region.withdrawn == 0 && region.access != Access::write) {
+    readable.emplace(region.key, region.memory);
+  } else if (world_.pair_bug != Bug::serves_withdrawn) {
+    readable.erase(region.key);
+  }
+}
+
+void Pairs::complete_read(const wire::CompletionReport& report, ByteView bytes) {
+  ++answered_reads;
+  wire::CompletionReport placed = report;
+  if (!process_.write(report.address, bytes)) placed.cause = Cause::bad_buffer;
+  process_.library().complete(placed);
 }
 
 /// No time passes in a post, so the receiver looks at once or too late.
@@ -167,8 +200,7 @@ void Pairs::seal(wire::PeerId peer) {
 void Pairs::poll() {
   if (has_record()) rings().receiver().poll();
   if (words_.has_transfers())
-    is_computing ? rings().transfers().expire(world_.now())
-                 : rings().transfers().advance(world_.now());
+    is_computing ? rings().expire(world_.now()) : rings().advance(world_.now());
   advance_soon();
   if (std::exchange(tick_is_due_, false) && rings().receiver().tick(world_.now())) start_ticking();
   // As for a thread that goes to sleep.

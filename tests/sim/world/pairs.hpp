@@ -19,9 +19,10 @@ class Pairs final : core::PairHost {
     admits_early,   ///< The ring opens while a message is still on its way through the agent.
     loses_wake_up,
     never_ticks,
-    copies_late,      ///< A transfer goes on after the agent has ended its request.
-    drops_chunk,      ///< A chunk counts as copied, though it is not.
-    never_withdraws,  ///< An offer stays open though its message goes through the agent.
+    copies_late,       ///< A transfer goes on after the agent has ended its request.
+    drops_chunk,       ///< A chunk counts as copied, though it is not.
+    serves_withdrawn,  ///< A region stays listed after its withdrawal.
+    never_withdraws,   ///< An offer stays open though its message goes through the agent.
   };
 
   Pairs(World& world, Process& process, core::Matcher& matcher, wire::MatcherStatus& status)
@@ -40,10 +41,15 @@ class Pairs final : core::PairHost {
   [[nodiscard]] bool has_record() const { return words_.has_record(); }
   /// Also ticks, if that is due.
   void poll();
+  /// False if the command has to be submitted. It tries the direct connections too.
+  bool read(const wire::AccessCommand& command, const Operation& operation);
+  /// Follows the end of an exposure or a withdrawal.
+  void note_region(const Region& region);
   void note_completion(wire::RequestId request);
 
   bool is_computing = false;      ///< If so, no thread of the application advances the transfers.
   Duration between_calls = 10us;  ///< Of that thread, otherwise.
+  std::uint64_t answered_reads = 0;
   std::uint64_t accepted_offers = 0;  ///< Of this sender's.
   std::uint64_t chunk_bytes = 0;      ///< That have been received.
 
@@ -54,6 +60,7 @@ class Pairs final : core::PairHost {
   std::optional<wire::CompletionReport> offer(const wire::SendCommand& command,
                                               const Operation& operation, Copy copy);
   void look_at_offer();
+  void complete_read(const wire::CompletionReport& report, ByteView bytes) override;
   bool can_fill(wire::Extent buffer) override;
   ByteView view_pool(wire::PeerId /*source*/, wire::PooledPayload /*payload*/) override {
     return offered_;
@@ -76,6 +83,7 @@ class Pairs final : core::PairHost {
   std::map<std::uint64_t, std::unique_ptr<core::PairMemory>> handed_over_;  ///< By serial.
   ByteView offered_;  ///< By whichever sender is in its post.
   bool tick_is_due_ = false;
+  bool is_reading_ = false;
   bool advances_soon_ = false;
 };
 

@@ -48,6 +48,8 @@ Operation& Process::post(Operation& operation, Command command, ByteView copy) {
         copy_bytes(changed.data(), bytes_of(counted));
         library_.submit(changed);
       }
+    } else if constexpr (std::is_same_v<Command, wire::AccessCommand>) {
+      if (!library_.pairs().read(command, operation)) library_.submit(record);
     } else {
       library_.submit(record);
     }
@@ -302,6 +304,8 @@ void Process::take_effect(Operation& operation) {
     operation.region->withdrawn = operation.completed.step;
     memory.remove(operation.region->memory);
   }
+  if (operation.kind == Kind::expose || operation.kind == Kind::withdraw)
+    library_.pairs().note_region(*operation.region);
   memory.remove(operation.buffer);
   if (operation.kind == Kind::leave) {
     world_.timeline.require(pending.empty(), "promise 3: {} left with requests unfinished", *this);
