@@ -252,10 +252,7 @@ void DirectConnection::take_read_or_data(const DirectStream::Incoming& incoming)
       ++successes_;
     }
   } else if (stream_.takes_record()) {
-    const wire::Extent part = reads.locate(payload);
-    const ByteSpan bytes = std::span{answer_}.first(part.length);
-    const bool is_copied = !bytes.empty() && reads.copy(part.address, bytes);
-    stream_.add({.kind = DirectKind::data, .tag = record.tag}, is_copied ? bytes : ByteSpan{});
+    stream_.add({.kind = DirectKind::data, .tag = record.tag}, reads.copy(reads.locate(payload)));
   }
 }
 

@@ -119,8 +119,6 @@ class DirectConnection {
   bool owes_answer_ = false;  ///< The same, and the peer waits for it.
 
   DirectStream stream_;
-  /// A region may change while it is read, so an answer is summed and sent from this copy.
-  std::array<std::byte, ShortReads::longest> answer_;
 };
 
 }  // namespace orrery::core

@@ -27,11 +27,11 @@ class DirectConnections {
   bool send(wire::SendCommand& command, ByteView payload, Instant now) {
     return command.peer.machine != self_.machine && send_to_other_machine(command, payload, now);
   }
-  /// Whether the owner might answer sooner than its agent, and the poster is likely to care.
-  [[nodiscard]] bool is_worth_asking_owner(const wire::AccessCommand& command) const {
-    return ShortReads::suits(command) && policy_.is_in_hurry() && !policy_.prefers_agent(0, true);
+  /// Whether an owner might answer a read sooner than its agent, and the poster is likely to care.
+  [[nodiscard]] bool is_worth_asking_owner() const {
+    return policy_.is_in_hurry() && !policy_.prefers_agent(0, true);
   }
-  /// For such a read. False if the caller has to submit the command.
+  /// For a read that suits ShortReads. False if the caller has to submit the command.
   bool read(const wire::AccessCommand& command, Instant now);
   [[nodiscard]] bool is_connected_to(wire::PeerId peer) const { return place_of(peer).has_value(); }
   /// If `has_unwritten` holds after a send, the host calls `write_held` before the next wait.

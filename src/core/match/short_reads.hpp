@@ -59,8 +59,13 @@ class ShortReads {
   std::map<Key, wire::Extent>& readable_regions() { return readable_regions_; }
   /// What to answer with, which is in memory. It is empty for a refusal.
   wire::Extent locate(ByteView request);
+  /// A region may change while it is read, so an answer with a checksum is sent from a copy. That
+  /// lasts until the next call, and is empty for a refusal.
+  ByteView copy(wire::Extent part) {
+    const ByteSpan bytes = std::span{copy_}.first(part.length);
+    return !bytes.empty() && host_.read_buffer(part.address, bytes) ? bytes : ByteSpan{};
+  }
   [[nodiscard]] std::uint64_t requests_seen() const { return requests_seen_; }
-  bool copy(std::uint64_t address, ByteSpan into) { return host_.read_buffer(address, into); }
 
  private:
   /// The reads of one owner, which answers them in order.
@@ -85,6 +90,7 @@ class ShortReads {
   std::uint64_t reads_so_far_ = 0;
   std::uint64_t requests_seen_ = 0;
   std::map<Key, wire::Extent> readable_regions_;
+  std::array<std::byte, longest> copy_;
 };
 
 }  // namespace orrery::core

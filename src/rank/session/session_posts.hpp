@@ -95,9 +95,9 @@ inline RequestState& Session::submit(const Intent& intent, Command& command, Byt
     request.mark = has_left ? 1 : 0;
     if (!has_left) commands_.write(bytes_of(command), rides_along ? copy : ByteView{});
   } else if constexpr (std::is_same_v<Command, wire::AccessCommand>) {
-    !is_starved() && reports_.ask_owner(command, progress_.take_end_of_burst())
-        ? progress_.watch_transfers(Clock::now())
-        : write(command);
+    const bool is_asked = core::ShortReads::suits(command) && !is_starved() &&
+                          reports_.ask_owner(command, progress_.take_end_of_burst());
+    is_asked ? progress_.watch_transfers(Clock::now()) : write(command);
   } else if constexpr (is_receive<Command>) {
     if (!sightings_.empty()) sightings_.note_posted(command);
     being_posted_ = &request;

@@ -200,6 +200,48 @@ TEST_F(EveryShortCut, ReadsNothingOnceAWithdrawalHasReturned) {
   row.meet();
 }
 
+/// The owner checks each read by itself, so the bad ones come amid good ones that keep it asked.
+TEST_F(EveryShortCut, ReadsNothingWithoutTheRightOrOutOfBounds) {
+  Row& row = rows.back();
+  Buffer secret(row.length);
+  const Region unreadable = must(row.endpoint.expose(std::span{secret}, Access::write));
+  Key unentitled = unreadable.key();
+  must(group.broadcast(Rank{1}, one(unentitled)));
+  const std::pair<Remote, Cause> bad_reads[] = {
+      {{row.other(), unentitled, 0}, Cause::access_denied},
+      {{row.other(), Key{row.key.value + 1}, 0}, Cause::bad_key},
+      {{row.other(), row.key, row.source.size() - 1}, Cause::out_of_bounds},
+      {{row.other(), row.key, UINT64_MAX - 1}, Cause::out_of_bounds}};
+  for (const auto& [remote, cause] : bad_reads) {
+    row.warm_up();
+    row.begin_round();
+    fill(secret, stored_later);
+    if (is_subject) {
+      EXPECT_EQ(cause_of(row.group.read(remote, std::span{secret}).wait()), cause);
+      EXPECT_TRUE(is_filled(secret, stored_later));
+    }
+    row.end_round();
+  }
+}
+
+/// Its agent serves the reads that the owner has been asked for.
+TEST_F(EveryShortCut, ReadsThoughTheOwnerIsStopped) {
+  Row& row = rows.back();
+  pid_t owner = ::getpid();
+  must(group.broadcast(Rank{1}, one(owner)));
+  row.warm_up();
+  row.begin_round();
+  if (is_subject) {
+    EXPECT_TRUE(row.expect_true_outcomes());
+    fill(row.target, stored_later);
+    ::kill(owner, SIGSTOP);
+    for (std::size_t index = 0; index < row.count; ++index) row.posts[index] = row.post(index);
+    EXPECT_TRUE(row.expect_true_outcomes());
+    ::kill(owner, SIGCONT);
+  }
+  row.end_round();
+}
+
 class FaultOfEveryShortCut : public EveryShortCut {
  protected:
   void TearDown() override {}
