@@ -16,16 +16,29 @@ With a rank on every core, each read needed one or two agents, and so a loan of 
 | **The owner answers, and the reader may repeat** | Chosen. A read changes nothing, so a repeat needs no mark, and a late answer is dropped by its serial. |
 | Writes in the same way | Argued. An owner that is stopped between its mark and its store would let a write succeed unseen, or land after a fence. |
 
+## Why the promises hold
+
+| Case | What happens |
+|---|---|
+| A withdrawal | The owner copies under its session's lock, and strikes the region off under that lock before `withdraw` returns. The list ends with the matcher, so at a leave and with a lost agent. |
+| A forged key, no right to read, or a range out of bounds | The owner checks a copy of the request against its own list, and refuses. The agents then name the cause. |
+| An owner that is stopped, dead, cut off or gone | No answer comes, and the repeat meets the agents' errors. Reads are repeated before a cancel, a leave and the acknowledgement of a loss, so the agent knows every request that those concern. |
+| A slow page | The owner refuses a range that is not in memory. The reader places an answer like any other payload. |
+| Earlier writes | A write completes only once it is in the owner's memory, and nothing is cached. MPI's short gets stay behind the window's records, as before. |
+| An answer of another length, or out of turn | The reader repeats all its reads of that owner. |
+
 ## What failed
 
 - The first version had a class for each direct connection, with its own time-outs. One class for both ways, which shares the watch over chunks, was shorter.
 - **Reads first avoided any thread that had lately computed for long.** That took in every benchmark, since each fills its buffers first. Now the end of the last burst decides, and a stretch counts only if it follows a test.
 - **Through MPI the first version gained little, and sometimes lost.** A rank that had finished waited in an allreduce, at the messages' endpoint, while its regions were at the windows'. So a thread that waits now answers for all endpoints of its process.
 - Asking a neighbour that wasn't looking cost the short Larkspur step 0.2 ms, in time-outs. A neighbour is now asked only if its channel shows a thread that waits or tests.
+- **A first read of a neighbour ended the endpoint if the heap was dry,** since the record of a pair did not come from the reserve. The table of requests found that.
+- **Reads first shared the forecast by which [messages are held](holding-bursts.md).** One delay of a millisecond spoils that for hundreds of bursts, and a batch of eight reads then took about eight writes. A read behind an unanswered one is now always held.
 
 ## Measurements
 
-The native calls, in us for each read, as single runs on eight cores of a busy host:
+These are of the version that shared the forecast. The native calls, in us for each read, as single runs on eight cores of a busy host:
 
 | | 1x8, before | After | 2x4, before | After |
 |---|---|---|---|---|
@@ -47,5 +60,5 @@ The last column of each is from a quiet 32-core EPYC virtual machine, and the ot
 ## Left
 
 - An owner of another machine can't be seen. A reader that waits pays 0.25 ms for finding it busy, and then tries ever more seldom, down to one read in 255.
-- Each answer asks the kernel whether its pages are in memory.
+- Each answer asks the kernel whether its pages are in memory. The kernel says yes for every page of a file that the owner may not write, so an owner can wait for such a page under its session's lock, as [a sender of chunks](long-messages-through-rings.md#open) can.
 - Puts that carry a request, and long ones, still go through the agents.

@@ -64,7 +64,7 @@ struct Rank final : core::MatcherHost, core::PairHost, core::DirectHost {
                                       .request = {++requests},
                                       .peer = peer,
                                       .buffer = {page_bytes, read_bytes}};
-    if (direct.read(command, {})) asked.insert(command.request);
+    if (direct.read(command)) asked.insert(command.request);
   }
 
   Copy copy_out(const wire::CompletionReport& /*report*/, ByteView /*payload*/,

@@ -68,10 +68,13 @@ bool DirectConnection::try_to_send(const wire::SendCommand& command, ByteView pa
   return true;
 }
 
-bool DirectConnection::try_to_read(const wire::AccessCommand& command, DirectPolicy::Place place) {
-  if (!parts_.receiver.reads().read(command, true, std::bind_front(&DirectConnection::ask, this)))
-    return false;
-  if (!parts_.policy.may_hold() || place == DirectPolicy::Place::first) write_held();
+/// A read behind an unanswered one is held, as in Nagle's algorithm. That needs no forecast, since
+/// neither can end before a thread has looked at the connection, which writes what is held.
+bool DirectConnection::try_to_read(const wire::AccessCommand& command) {
+  ShortReads& reads = parts_.receiver.reads();
+  const bool is_first = !reads.awaits(peer());
+  if (!reads.read(command, std::bind_front(&DirectConnection::ask, this))) return false;
+  if (is_first) write_held();
   return true;
 }
 

@@ -47,7 +47,7 @@ class DirectConnection {
   /// For a message that suits the connection. False if the caller has to submit the command.
   bool try_to_send(const wire::SendCommand& command, ByteView payload, DirectPolicy::Place place);
   /// The same for a read.
-  bool try_to_read(const wire::AccessCommand& command, DirectPolicy::Place place);
+  bool try_to_read(const wire::AccessCommand& command);
   /// Writes as many of the messages that are held as there is room for.
   void write_held();
   /// For a command that the caller is about to submit. Only if it `is_counted` may the next message

@@ -55,13 +55,11 @@ bool DirectConnections::send_to_other_machine(wire::SendCommand& command, ByteVi
   return false;
 }
 
-bool DirectConnections::read(const wire::AccessCommand& command, Instant now) {
+bool DirectConnections::read(const wire::AccessCommand& command) {
   if (command.peer.machine == self_.machine) return false;
-  const auto place_in_burst = policy_.count_send(command.peer, sizeof(wire::ReadRequest), now);
-  if (place_in_burst == DirectPolicy::Place::too_late) return false;
   const auto place = place_of(command.peer);
   if (!place) ask_if_worthwhile(command.peer, command.buffer.length);
-  if (!place || !connections_[*place]->try_to_read(command, place_in_burst)) return false;
+  if (!place || !connections_[*place]->try_to_read(command)) return false;
   note_use();
   review(*place);
   return true;

@@ -32,7 +32,7 @@ class DirectConnections {
     return policy_.is_in_hurry() && !policy_.prefers_agent(0, true);
   }
   /// For a read that suits ShortReads. False if the caller has to submit the command.
-  bool read(const wire::AccessCommand& command, Instant now);
+  bool read(const wire::AccessCommand& command);
   [[nodiscard]] bool is_connected_to(wire::PeerId peer) const { return place_of(peer).has_value(); }
   /// If `has_unwritten` holds after a send, the host calls `write_held` before the next wait.
   [[nodiscard]] bool has_unwritten() const { return unwritten_ != 0; }

@@ -15,11 +15,9 @@ Record peek(ByteView record) {
 }  // namespace
 
 bool PairRings::read(const wire::AccessCommand& command) {
-  return sender_.is_neighbour(command.peer) && sender_.may_ask(command.peer) &&
-         reads().read(command, sender_.is_attentive(command.peer),
-                      [&](Tag serial, ByteView request) {
-                        return sender_.ask(command.peer, serial, request);
-                      });
+  return sender_.may_ask(command.peer) && reads().read(command, [&](Tag serial, ByteView request) {
+    return sender_.ask(command.peer, serial, request);
+  });
 }
 
 bool PairRings::apply(ByteView notice) {

@@ -141,9 +141,10 @@ bool PairSender::send_chunk(wire::PeerId peer, std::uint64_t serial, std::uint64
 }
 
 bool PairSender::may_ask(wire::PeerId owner) {
+  if (!is_neighbour(owner)) return false;
   Pair& pair = pair_with(owner);
   if (!pair.writer) want(pair, 0);
-  return pair.writer.has_value();
+  return pair.writer && pair.memory->peer_is_attentive();
 }
 
 bool PairSender::ask(wire::PeerId owner, Tag serial, ByteView request) {
@@ -201,7 +202,7 @@ void PairSender::drop_ring(wire::PeerId peer) {
 PairSender::Pair& PairSender::add(wire::PeerId peer) {
   if (peer.slot.value >= pairs_.size()) pairs_.resize(peer.slot.value + 1);
   pairs_[peer.slot.value] =
-      std::make_unique<Pair>(Pair{.peer = peer, .until_asking = messages_before_ring_});
+      reserve::make_unique<Pair>(Pair{.peer = peer, .until_asking = messages_before_ring_});
   return *pairs_[peer.slot.value];
 }
 

@@ -10,8 +10,7 @@
 // the abort path: a receiver that is dead, or has sealed the ring, is simply sent to that way.
 #pragma once
 
-#include <vector>
-
+#include "base/reserve.hpp"
 #include "core/match/pair_offer.hpp"
 
 namespace orrery::core {
@@ -114,7 +113,7 @@ class PairSender {
   std::size_t room_for_chunk(wire::PeerId peer);
   bool send_chunk(wire::PeerId peer, std::uint64_t serial, std::uint64_t offset,
                   wire::Extent bytes);
-  /// Whether the pair has a ring. If not, the read counts towards one.
+  /// Whether that is a neighbour which waits or tests. Without a ring, the read counts towards one.
   bool may_ask(wire::PeerId owner);
   /// These two write the records of ShortReads.
   bool ask(wire::PeerId owner, Tag serial, ByteView request);
@@ -204,7 +203,7 @@ class PairSender {
   PairHost& host_;
   wire::PeerId self_;
   std::uint32_t messages_before_ring_;
-  std::vector<std::unique_ptr<Pair>> pairs_;  ///< By slot.
+  reserve::Vector<reserve::Unique<Pair>> pairs_;  ///< By slot.
 };
 
 }  // namespace orrery::core

@@ -17,8 +17,7 @@ std::uint64_t footprint_of(const wire::AccessCommand& read) {
 
 }  // namespace
 
-bool ShortReads::read(const wire::AccessCommand& command, bool seems_attentive, Ask ask) {
-  if (!seems_attentive || reserve::is_low()) return false;
+bool ShortReads::read(const wire::AccessCommand& command, Ask ask) {
   Line& line = lines_[command.peer];
   if (line.reads.size() == most_in_line || !line.backoff.may_try()) return false;
   // No serial is used twice, even if the line is forgotten.
@@ -98,8 +97,7 @@ void ShortReads::repeat_all() {
 }
 
 void ShortReads::forget(wire::PeerId owner) {
-  const auto found = lines_.find(owner);
-  if (found != lines_.end() && found->second.reads.empty()) lines_.erase(found);
+  if (!awaits(owner)) lines_.erase(owner);
 }
 
 void ShortReads::repeat(Line& line) {

@@ -37,11 +37,14 @@ class ShortReads {
 
   static bool suits(const wire::AccessCommand& command) {
     return command.mode == wire::AccessMode::read && command.buffer.length > 0 &&
-           command.buffer.length <= longest;
+           command.buffer.length <= longest && !reserve::is_low();
   }
-  /// False if the caller has to submit the command. An owner is asked only if it `seems_attentive`,
-  /// as one of another machine always does.
-  bool read(const wire::AccessCommand& command, bool seems_attentive, Ask ask);
+  /// False if the caller has to submit the command.
+  bool read(const wire::AccessCommand& command, Ask ask);
+  [[nodiscard]] bool awaits(wire::PeerId owner) const {
+    const auto found = lines_.find(owner);
+    return found != lines_.end() && !found->second.reads.empty();
+  }
   /// Returns whether a read has succeeded.
   bool take_answer(wire::PeerId owner, Incarnation incarnation, Tag serial, ByteView bytes,
                    Ask ask);

@@ -28,9 +28,8 @@ bool Direct::send(wire::SendCommand& command, Operation& operation) {
 bool Direct::read(const wire::AccessCommand& command) {
   if (!world_.messages_before_connection) return false;
   connections().end_burst(has_bad_luck(4) ? Instant::max() : Instant{});
-  if (!connections().is_worth_asking_owner() || !connections().read(command, world_.now()))
-    return false;
-  connections().write_held();
+  if (!connections().is_worth_asking_owner() || !connections().read(command)) return false;
+  if (!has_bad_luck(3)) connections().write_held();
   return true;
 }
 
@@ -159,12 +158,13 @@ void Direct::on_segment(const SocketHandle& socket, const Segment& segment) {
 
 void Direct::damage(std::vector<std::byte>& bytes, ByteView head) {
   bytes[world_.random().below(bytes.size())] ^= std::byte{1} << world_.random().below(8);
-  if (world_.direct_bug != Bug::skips_checksum || head.size() != sizeof(wire::DirectRecord)) return;
+  if (world_.direct_bug != Bug::skips_checksum || head.size() < sizeof(wire::DirectRecord)) return;
   auto record = take<wire::DirectRecord>(head).value();
+  if (record.length > bytes.size() - sizeof(record)) return;
   // A CRC changes by the same bits whatever it has started from.
   const auto sum = [&] { return checksum(bytes_of(record).subspan(sizeof(record.checksum))); };
   record.checksum ^= sum();
-  record.payload_checksum = checksum(ByteView{bytes}.subspan(sizeof(record)));
+  record.payload_checksum = checksum(ByteView{bytes}.subspan(sizeof(record), record.length));
   record.checksum ^= sum();
   copy_bytes(bytes.data(), bytes_of(record));
 }
