@@ -85,9 +85,8 @@ std::optional<wire::CompletionReport> Pairs::send(const wire::SendCommand& comma
 bool Pairs::read(const wire::AccessCommand& command, const Operation& operation) {
   if (!core::ShortReads::suits(command)) return false;
   is_reading_ = true;
-  const bool is_asked =
-      process_.library().direct().read(command) ||
-      (world_.messages_before_ring && rings().read(command));
+  const bool is_asked = process_.library().direct().read(command) ||
+                        (world_.messages_before_ring && rings().read(command));
   is_reading_ = false;
   if (!is_asked) return false;
   world_.timeline.trace("{} is asked of its owner", operation);
