@@ -176,8 +176,7 @@ wire::JobTable Engine::current_table() const {
 wire::Snapshot Engine::snapshot() {
   require_lock();
   admission_.refresh_all();
-  return SnapshotTaker(environment_, directory_, endpoints_, sender_, puller_, direct_broker_)
-      .take();
+  return SnapshotTaker(common_, sender_, puller_, direct_broker_).take();
 }
 
 void Engine::tick() {

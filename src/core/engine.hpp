@@ -360,46 +360,33 @@ class Engine final : LinkObserver {
   Detector detector_{environment_, directory_, links_};
   Ledger ledger_{environment_, directory_};
   Endpoints endpoints_{environment_, directory_};
+  const EnginePart common_{environment_, directory_, links_, endpoints_};
   PinCache pins_{environment_};
   Regions regions_{environment_, endpoints_, pins_};
-  Sender sender_{environment_, directory_, links_, endpoints_, pins_};
+  Sender sender_{common_, pins_};
   EgressScheduler egress_{environment_, directory_, links_, sender_};
-  Puller puller_{environment_, directory_, links_, endpoints_, pins_, regions_};
+  Puller puller_{common_, pins_, regions_};
 
-  Tickets tickets_{environment_, directory_, endpoints_};
-  Backpressure backpressure_{directory_, links_, endpoints_};
-  Admission admission_{environment_, directory_, links_, endpoints_, backpressure_};
-  PairBroker pair_broker_{environment_, directory_, endpoints_, admission_, sender_, puller_};
-  Collector collector_{environment_, directory_, links_, endpoints_, admission_};
-  Standings standings_{directory_, endpoints_, collector_};
-  Watches watches_{directory_, links_, endpoints_, standings_};
-  Receiver receiver_{environment_,
-                     directory_,
-                     links_,
-                     endpoints_,
-                     {tickets_, admission_, backpressure_, collector_, standings_}};
-  Rendezvous rendezvous_{environment_, directory_, links_,  endpoints_,
-                         tickets_,     collector_, puller_, pair_broker_};
-  Responder responder_{environment_, directory_, links_,  endpoints_, pins_,
-                       regions_,     sender_,    egress_, puller_};
-  AccessResponder accesses_{environment_, directory_, links_,   endpoints_,
-                            regions_,     puller_,    receiver_};
-  Quarantines quarantines_{environment_, directory_, endpoints_, standings_, accesses_};
+  Tickets tickets_{common_};
+  Backpressure backpressure_{common_};
+  Admission admission_{common_, backpressure_};
+  PairBroker pair_broker_{common_, admission_, sender_, puller_};
+  Collector collector_{common_, admission_};
+  Standings standings_{common_, collector_};
+  Watches watches_{common_, standings_};
+  Receiver receiver_{common_, {tickets_, admission_, backpressure_, collector_, standings_}};
+  Rendezvous rendezvous_{common_, tickets_, collector_, puller_, pair_broker_};
+  Responder responder_{common_, pins_, regions_, sender_, egress_, puller_};
+  AccessResponder accesses_{common_, regions_, puller_, receiver_};
+  Quarantines quarantines_{common_, standings_, accesses_};
   DirectBroker direct_broker_{
-      environment_,
-      directory_,
-      links_,
-      endpoints_,
-      {admission_, backpressure_, sender_, receiver_, standings_, quarantines_}};
-  PeerFailures peer_failures_{environment_,  directory_, endpoints_, standings_, quarantines_,
-                              backpressure_, sender_,    puller_,    accesses_,  ledger_};
-  Resolver resolver_{environment_, directory_, detector_, endpoints_, standings_, peer_failures_};
-  Sweeper sweeper_{environment_, directory_, endpoints_, ledger_, standings_, puller_};
-  RankLifecycle lifecycle_{environment_,
-                           directory_,
-                           links_,
+      common_, {admission_, backpressure_, sender_, receiver_, standings_, quarantines_}};
+  PeerFailures peer_failures_{common_, standings_, quarantines_, backpressure_,
+                              sender_, puller_,    accesses_,    ledger_};
+  Resolver resolver_{common_, detector_, standings_, peer_failures_};
+  Sweeper sweeper_{common_, ledger_, standings_, puller_};
+  RankLifecycle lifecycle_{common_,
                            detector_,
-                           endpoints_,
                            ledger_,
                            {receiver_, sender_, puller_, responder_, accesses_, regions_, pins_,
                             peer_failures_, quarantines_, standings_}};

@@ -5,21 +5,6 @@ namespace orrery::core {
 using wire::MemberState;
 using wire::PeerRange;
 
-PeerFailures::PeerFailures(Environment& environment, Directory& directory, Endpoints& endpoints,
-                           Standings& standings, Quarantines& quarantines,
-                           Backpressure& backpressure, Sender& sender, Puller& puller,
-                           AccessResponder& accesses, Ledger& ledger)
-    : environment_(environment),
-      directory_(directory),
-      endpoints_(endpoints),
-      standings_(standings),
-      quarantines_(quarantines),
-      backpressure_(backpressure),
-      sender_(sender),
-      puller_(puller),
-      accesses_(accesses),
-      ledger_(ledger) {}
-
 bool PeerFailures::receive(Machine& machine, const wire::MemberFrame& frame) {
   const std::size_t last = frame.slot.value + frame.slots_alike;
   if (frame.slots_alike > wire::slots_alike_limit || last >= wire::slot_limit) return false;

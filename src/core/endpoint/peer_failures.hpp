@@ -13,11 +13,19 @@
 
 namespace orrery::core {
 
-class PeerFailures {
+class PeerFailures : EnginePart {
  public:
-  PeerFailures(Environment& environment, Directory& directory, Endpoints& endpoints,
-               Standings& standings, Quarantines& quarantines, Backpressure& backpressure,
-               Sender& sender, Puller& puller, AccessResponder& accesses, Ledger& ledger);
+  PeerFailures(const EnginePart& common, Standings& standings, Quarantines& quarantines,
+               Backpressure& backpressure, Sender& sender, Puller& puller,
+               AccessResponder& accesses, Ledger& ledger)
+      : EnginePart(common),
+        standings_(standings),
+        quarantines_(quarantines),
+        backpressure_(backpressure),
+        sender_(sender),
+        puller_(puller),
+        accesses_(accesses),
+        ledger_(ledger) {}
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::MemberFrame& frame);
@@ -91,9 +99,6 @@ class PeerFailures {
   void believe_departures(Machine& machine);
   void believe_leave(Machine& machine, wire::Slot slot, std::uint16_t generation);
 
-  Environment& environment_;
-  Directory& directory_;
-  Endpoints& endpoints_;
   Standings& standings_;
   Quarantines& quarantines_;
   Backpressure& backpressure_;

@@ -22,15 +22,10 @@
 
 namespace orrery::core {
 
-class Quarantines {
+class Quarantines : EnginePart {
  public:
-  Quarantines(Environment& environment, Directory& directory, Endpoints& endpoints,
-              Standings& standings, AccessResponder& accesses)
-      : environment_(environment),
-        directory_(directory),
-        endpoints_(endpoints),
-        standings_(standings),
-        accesses_(accesses) {}
+  Quarantines(const EnginePart& common, Standings& standings, AccessResponder& accesses)
+      : EnginePart(common), standings_(standings), accesses_(accesses) {}
 
   /// Tells a newly attached endpoint of the losses so far.
   void brief(Endpoint& endpoint);
@@ -84,9 +79,6 @@ class Quarantines {
   void announce_loss(Endpoint& endpoint, wire::PeerRange peers, Incarnation first_lost);
   void announce(Endpoint& endpoint, wire::PeerRange peers, wire::PeerReport report);
 
-  Environment& environment_;
-  Directory& directory_;
-  Endpoints& endpoints_;
   Standings& standings_;
   AccessResponder& accesses_;
 };

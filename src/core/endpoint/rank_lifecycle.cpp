@@ -105,16 +105,9 @@ bool has_sent_roster(const Machine& machine) {
 
 }  // namespace
 
-RankLifecycle::RankLifecycle(Environment& environment, Directory& directory, Links& links,
-                             Detector& detector, Endpoints& endpoints, Ledger& ledger,
+RankLifecycle::RankLifecycle(const EnginePart& common, Detector& detector, Ledger& ledger,
                              Holders holders)
-    : environment_(environment),
-      directory_(directory),
-      links_(links),
-      detector_(detector),
-      endpoints_(endpoints),
-      ledger_(ledger),
-      holders_(holders) {
+    : EnginePart(common), detector_(detector), ledger_(ledger), holders_(holders) {
   while (endpoints_.seats().size() < directory_.ranks_on(directory_.self().id)) add_seat();
 }
 

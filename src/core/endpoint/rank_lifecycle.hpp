@@ -22,7 +22,7 @@
 
 namespace orrery::core {
 
-class RankLifecycle {
+class RankLifecycle : EnginePart {
  public:
   /// The parts that hold operations of an endpoint.
   struct Holders {
@@ -38,8 +38,7 @@ class RankLifecycle {
     Standings& standings;
   };
 
-  RankLifecycle(Environment& environment, Directory& directory, Links& links, Detector& detector,
-                Endpoints& endpoints, Ledger& ledger, Holders holders);
+  RankLifecycle(const EnginePart& common, Detector& detector, Ledger& ledger, Holders holders);
 
   /// Takes over a seat from the earlier agents, before anybody attaches.
   void inherit(const wire::LedgerLine& line);
@@ -107,11 +106,7 @@ class RankLifecycle {
   void end_remote_transfers(const Endpoint& leaver);
   bool dismiss(Endpoint& endpoint);
 
-  Environment& environment_;
-  Directory& directory_;
-  Links& links_;
   Detector& detector_;
-  Endpoints& endpoints_;
   Ledger& ledger_;
   Holders holders_;
   std::vector<std::unique_ptr<Endpoint>> departing_;

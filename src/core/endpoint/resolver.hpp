@@ -16,7 +16,7 @@
 
 namespace orrery::core {
 
-class Resolver {
+class Resolver : EnginePart {
  public:
   /// An operation whose request has not begun.
   struct Held {
@@ -26,14 +26,8 @@ class Resolver {
     bool cancelled = false;  ///< It is recalled once it has started.
   };
 
-  Resolver(Environment& environment, Directory& directory, Detector& detector, Endpoints& endpoints,
-           Standings& standings, PeerFailures& losses)
-      : environment_(environment),
-        directory_(directory),
-        detector_(detector),
-        endpoints_(endpoints),
-        standings_(standings),
-        peer_failures_(losses) {}
+  Resolver(const EnginePart& common, Detector& detector, Standings& standings, PeerFailures& losses)
+      : EnginePart(common), detector_(detector), standings_(standings), peer_failures_(losses) {}
 
   /// The request must have begun.
   void resolve(Endpoint& endpoint, const wire::ResolveCommand& command);
@@ -70,10 +64,7 @@ class Resolver {
   void release(wire::PeerId name, Foretold& foretold, std::vector<Held>& released);
   void fail_for_departed(Foretold& foretold);
 
-  Environment& environment_;
-  Directory& directory_;
   Detector& detector_;
-  Endpoints& endpoints_;
   Standings& standings_;
   PeerFailures& peer_failures_;
   std::map<Incarnation, Start> unmet_;

@@ -8,7 +8,7 @@
 
 namespace orrery::core {
 
-class Standings {
+class Standings : EnginePart {
  public:
   enum class Occasion : std::uint8_t {
     change,
@@ -17,8 +17,8 @@ class Standings {
     overtaken_acknowledgement
   };
 
-  Standings(Directory& directory, Endpoints& endpoints, Collector& collector)
-      : directory_(directory), endpoints_(endpoints), collector_(collector) {}
+  Standings(const EnginePart& common, Collector& collector)
+      : EnginePart(common), collector_(collector) {}
 
   /// Comes before the matcher's first message, or when its process attaches.
   void brief(Endpoint& endpoint);
@@ -54,8 +54,6 @@ class Standings {
   wire::StandingNotice standing_of(Endpoint& endpoint, wire::PeerId peer);
   wire::InterruptionNotice interruption_by(wire::PeerRange peers, const Endpoint& witness);
 
-  Directory& directory_;
-  Endpoints& endpoints_;
   Collector& collector_;
   std::vector<wire::Slot> amid_news_;
 };

@@ -19,16 +19,10 @@
 
 namespace orrery::core {
 
-class Sweeper {
+class Sweeper : EnginePart {
  public:
-  Sweeper(Environment& environment, Directory& directory, Endpoints& endpoints, Ledger& ledger,
-          Standings& standings, const Puller& puller)
-      : environment_(environment),
-        directory_(directory),
-        endpoints_(endpoints),
-        ledger_(ledger),
-        standings_(standings),
-        puller_(puller) {}
+  Sweeper(const EnginePart& common, Ledger& ledger, Standings& standings, const Puller& puller)
+      : EnginePart(common), ledger_(ledger), standings_(standings), puller_(puller) {}
 
   void tick();
   /// The last agent may have died before it could tell of the names that it had given back.
@@ -43,9 +37,6 @@ class Sweeper {
   void forget_leavers(Endpoint& endpoint);
   void tell_of_vacancy(const Endpoint& endpoint, wire::PeerId name);
 
-  Environment& environment_;
-  Directory& directory_;
-  Endpoints& endpoints_;
   Ledger& ledger_;
   Standings& standings_;
   const Puller& puller_;

@@ -6,10 +6,10 @@
 
 namespace orrery::core {
 
-class Watches {
+class Watches : EnginePart {
  public:
-  Watches(Directory& directory, Links& links, Endpoints& endpoints, Standings& standings)
-      : directory_(directory), links_(links), endpoints_(endpoints), standings_(standings) {}
+  Watches(const EnginePart& common, Standings& standings)
+      : EnginePart(common), standings_(standings) {}
 
   // Each that returns a value gives false for a peer, or a number of them, that no library would.
 
@@ -25,9 +25,6 @@ class Watches {
  private:
   bool watch_by_news(wire::PeerId peer);
 
-  Directory& directory_;
-  Links& links_;
-  Endpoints& endpoints_;
   Standings& standings_;
 };
 

@@ -10,18 +10,12 @@ using wire::Wait;
 
 }  // namespace
 
-SnapshotTaker::SnapshotTaker(const Environment& environment, Directory& directory,
-                             Endpoints& endpoints, Sender& sender, const Puller& puller,
+SnapshotTaker::SnapshotTaker(const EnginePart& common, Sender& sender, const Puller& puller,
                              DirectBroker& direct_broker)
-    : environment_(environment),
-      directory_(directory),
-      endpoints_(endpoints),
-      sender_(sender),
-      puller_(puller),
-      direct_broker_(direct_broker) {
+    : EnginePart(common), sender_(sender), puller_(puller), direct_broker_(direct_broker) {
   std::size_t attached = 0;
   endpoints_.for_each([&](const Endpoint& endpoint) { attached += endpoint.session ? 1 : 0; });
-  const std::size_t limit = std::min(machine_list_limit, job_list_limit / directory.job_size());
+  const std::size_t limit = std::min(machine_list_limit, job_list_limit / directory_.job_size());
   share_ = std::max<std::size_t>(1, limit / std::max<std::size_t>(1, attached));
 }
 

@@ -10,14 +10,14 @@ namespace orrery::core {
 
 /// A snapshot is taken between two rounds of the engine, so it is one consistent moment. It stays
 /// quick and small because the lists are cut short: each endpoint gets an equal share of them.
-class SnapshotTaker {
+class SnapshotTaker : EnginePart {
  public:
   /// The longest that a list gets, on one machine and summed over a job.
   static constexpr std::size_t machine_list_limit = 8192;
   static constexpr std::size_t job_list_limit = std::size_t{1} << 19;
 
-  SnapshotTaker(const Environment& environment, Directory& directory, Endpoints& endpoints,
-                Sender& sender, const Puller& puller, DirectBroker& direct_broker);
+  SnapshotTaker(const EnginePart& common, Sender& sender, const Puller& puller,
+                DirectBroker& direct_broker);
 
   wire::Snapshot take() &&;
 
@@ -32,9 +32,6 @@ class SnapshotTaker {
   wire::Wait wait_of(const Sender::Outgoing& operation);
   bool is_linked(wire::PeerId peer);
 
-  const Environment& environment_;
-  Directory& directory_;
-  Endpoints& endpoints_;
   Sender& sender_;
   const Puller& puller_;
   DirectBroker& direct_broker_;

@@ -32,15 +32,11 @@ std::uint64_t in_use(std::uint64_t charged, std::uint64_t returned, std::uint64_
 
 }  // namespace
 
-Admission::Admission(Environment& environment, Directory& directory, Links& links,
-                     Endpoints& endpoints, Backpressure& backpressure)
-    : environment_(environment),
-      directory_(directory),
-      links_(links),
-      endpoints_(endpoints),
+Admission::Admission(const EnginePart& common, Backpressure& backpressure)
+    : EnginePart(common),
       backpressure_(backpressure),
       reserve_(std::max<std::uint64_t>(
-          1, environment.settings.envelope_limit / 8 / reserve_count(directory))) {}
+          1, environment_.settings.envelope_limit / 8 / reserve_count(directory_))) {}
 
 wire::Nack Admission::decline(Endpoint& endpoint, const Machine& machine) {
   ++environment_.statistics.declined_messages;

@@ -12,14 +12,13 @@
 
 namespace orrery::core {
 
-class Admission {
+class Admission : EnginePart {
  public:
   /// An envelope takes more memory on its way than in the matcher, so senders are held back once a
   /// rank has this many to read.
   static constexpr std::uint64_t unread_limit = std::uint64_t{1} << 17;
 
-  Admission(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-            Backpressure& backpressure);
+  Admission(const EnginePart& common, Backpressure& backpressure);
 
   // These two look at what the matchers have freed only if they would otherwise say no.
   bool has_room(Endpoint& endpoint) { return room_for(endpoint) > 0 || finds_room(endpoint); }
@@ -108,10 +107,6 @@ class Admission {
   void invite_if_ample(Endpoint& endpoint);
   void ask_for_credit(Endpoint& endpoint);
 
-  Environment& environment_;
-  Directory& directory_;
-  Links& links_;
-  Endpoints& endpoints_;
   Backpressure& backpressure_;
   std::uint64_t reserve_;  ///< Envelopes that each rank may have, whatever the others do.
   std::uint64_t in_ranks_reserves_ = 0;

@@ -9,15 +9,13 @@
 // Until the machine starts over, all its envelopes go back, as they would be out of order.
 #pragma once
 
-#include "core/endpoint/endpoints.hpp"
-#include "core/link/links.hpp"
+#include "core/endpoint/engine_part.hpp"
 
 namespace orrery::core {
 
-class Backpressure {
+class Backpressure : EnginePart {
  public:
-  Backpressure(Directory& directory, Links& links, Endpoints& endpoints)
-      : directory_(directory), links_(links), endpoints_(endpoints) {}
+  explicit Backpressure(const EnginePart& common) : EnginePart(common) {}
 
   static bool refuses(const Endpoint& endpoint, wire::MachineId machine) {
     if (endpoint.holds.empty()) return false;
@@ -57,9 +55,6 @@ class Backpressure {
   }
   bool tend(wire::Slot slot, wire::MachineId machine);
 
-  Directory& directory_;
-  Links& links_;
-  Endpoints& endpoints_;
   std::set<std::pair<wire::Slot, wire::MachineId>> listed_;  ///< The holds that `flush` looks at.
   std::uint32_t last_number_ = 0;
 };

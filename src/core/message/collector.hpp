@@ -18,15 +18,10 @@
 
 namespace orrery::core {
 
-class Collector {
+class Collector : EnginePart {
  public:
-  Collector(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-            Admission& admission)
-      : environment_(environment),
-        directory_(directory),
-        links_(links),
-        endpoints_(endpoints),
-        admission_(admission) {}
+  Collector(const EnginePart& common, Admission& admission)
+      : EnginePart(common), admission_(admission) {}
 
   /// Whether the budget would hold a new message's payload beside those that are being collected.
   bool has_room_for(Endpoint& endpoint, std::uint64_t length) {
@@ -92,10 +87,6 @@ class Collector {
   void ask(Machine& machine, Route& route);
   bool store(Machine& machine, Route& route, Notes::iterator note, ByteView payload);
 
-  Environment& environment_;
-  Directory& directory_;
-  Links& links_;
-  Endpoints& endpoints_;
   Admission& admission_;
   IngressScheduler ingress_;
   std::map<wire::MachineId, Route> routes_;

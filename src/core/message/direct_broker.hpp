@@ -23,7 +23,7 @@
 
 namespace orrery::core {
 
-class DirectBroker final : public DirectObserver {
+class DirectBroker final : EnginePart, public DirectObserver {
  public:
   struct Parts {
     Admission& admission;
@@ -38,14 +38,8 @@ class DirectBroker final : public DirectObserver {
   /// Carries out a command as if the endpoint had given it.
   using Execute = absl::FunctionRef<void(Endpoint&, const wire::SendCommand&)>;
 
-  DirectBroker(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-               Parts parts)
-      : environment_(environment),
-        directory_(directory),
-        links_(links),
-        endpoints_(endpoints),
-        parts_(parts) {
-    endpoints.set_direct_observer(*this);
+  DirectBroker(const EnginePart& common, Parts parts) : EnginePart(common), parts_(parts) {
+    endpoints_.set_direct_observer(*this);
   }
   DirectBroker(const DirectBroker&) = delete;
   DirectBroker& operator=(const DirectBroker&) = delete;
@@ -170,10 +164,6 @@ class DirectBroker final : public DirectObserver {
            std::views::values;
   }
 
-  Environment& environment_;
-  Directory& directory_;
-  Links& links_;
-  Endpoints& endpoints_;
   Parts parts_;
   std::map<Name, Connection> connections_;
   std::map<wire::Slot, Owned> owned_;

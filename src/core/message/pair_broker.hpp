@@ -23,19 +23,13 @@
 
 namespace orrery::core {
 
-class PairBroker {
+class PairBroker : EnginePart {
  public:
   /// Of all the rings to one endpoint.
   static constexpr std::uint64_t most_capacity = 2 * mebibyte;
 
-  PairBroker(Environment& environment, Directory& directory, Endpoints& endpoints,
-             Admission& admission, Sender& sender, Puller& puller)
-      : environment_(environment),
-        directory_(directory),
-        endpoints_(endpoints),
-        admission_(admission),
-        sender_(sender),
-        puller_(puller) {}
+  PairBroker(const EnginePart& common, Admission& admission, Sender& sender, Puller& puller)
+      : EnginePart(common), admission_(admission), sender_(sender), puller_(puller) {}
 
   /// False if the command is malformed. `is_held` if operations with that peer have yet to start.
   bool execute(Endpoint& endpoint, const wire::PairCommand& command, bool is_held);
@@ -81,9 +75,6 @@ class PairBroker {
   Ring* find(Ends ends);
   void tell(Endpoint& endpoint, wire::Slot peer, wire::PairNotice notice);
 
-  Environment& environment_;
-  Directory& directory_;
-  Endpoints& endpoints_;
   Admission& admission_;
   Sender& sender_;
   Puller& puller_;

@@ -12,7 +12,7 @@
 
 namespace orrery::core {
 
-class Receiver {
+class Receiver : EnginePart {
  public:
   struct Parts {
     Tickets& tickets;
@@ -22,13 +22,7 @@ class Receiver {
     Standings& standings;
   };
 
-  Receiver(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-           Parts parts)
-      : environment_(environment),
-        directory_(directory),
-        links_(links),
-        endpoints_(endpoints),
-        parts_(parts) {}
+  Receiver(const EnginePart& common, Parts parts) : EnginePart(common), parts_(parts) {}
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload);
@@ -56,10 +50,6 @@ class Receiver {
   void hold_back(Endpoint& endpoint, Machine& machine, const wire::NackFrame& nack, bool is_new);
   void pass_on(Endpoint& endpoint, Machine& machine, wire::Arrival& arrival, ByteView payload);
 
-  Environment& environment_;
-  Directory& directory_;
-  Links& links_;
-  Endpoints& endpoints_;
   Parts parts_;
 };
 

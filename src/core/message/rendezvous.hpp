@@ -11,14 +11,11 @@
 
 namespace orrery::core {
 
-class Rendezvous {
+class Rendezvous : EnginePart {
  public:
-  Rendezvous(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-             Tickets& tickets, Collector& collector, Puller& puller, PairBroker& pair_broker)
-      : environment_(environment),
-        directory_(directory),
-        links_(links),
-        endpoints_(endpoints),
+  Rendezvous(const EnginePart& common, Tickets& tickets, Collector& collector, Puller& puller,
+             PairBroker& pair_broker)
+      : EnginePart(common),
         tickets_(tickets),
         collector_(collector),
         puller_(puller),
@@ -34,10 +31,6 @@ class Rendezvous {
  private:
   Cause obstacle_to(Endpoint& endpoint, const wire::FetchCommand& command, bool sender_waits);
 
-  Environment& environment_;
-  Directory& directory_;
-  Links& links_;
-  Endpoints& endpoints_;
   Tickets& tickets_;
   Collector& collector_;
   Puller& puller_;

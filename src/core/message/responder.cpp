@@ -11,19 +11,6 @@ bool will_be_confirmed(const Machine& machine, const wire::FetchFrame& frame) {
 
 }  // namespace
 
-Responder::Responder(Environment& environment, Directory& directory, Links& links,
-                     Endpoints& endpoints, PinCache& pins, Regions& regions, Sender& sender,
-                     EgressScheduler& egress, Puller& puller)
-    : environment_(environment),
-      directory_(directory),
-      links_(links),
-      endpoints_(endpoints),
-      pins_(pins),
-      regions_(regions),
-      sender_(sender),
-      egress_(egress),
-      puller_(puller) {}
-
 bool Responder::receive(Machine& machine, const wire::FetchFrame& frame) {
   const bool in_stream = frame.protocol == Protocol::eager;
   if ((frame.length == 0 && !in_stream) ||

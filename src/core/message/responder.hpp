@@ -17,15 +17,20 @@
 
 namespace orrery::core {
 
-class Responder final : CopyClient {
+class Responder final : EnginePart, CopyClient {
  public:
   /// Slices that one machine may have asked for and not got. Its congestion window keeps it far
   /// below this, so passing it breaks the protocol.
   static constexpr std::size_t slice_limit = std::size_t{1} << 20;
 
-  Responder(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-            PinCache& pins, Regions& regions, Sender& sender, EgressScheduler& egress,
-            Puller& puller);
+  Responder(const EnginePart& common, PinCache& pins, Regions& regions, Sender& sender,
+            EgressScheduler& egress, Puller& puller)
+      : EnginePart(common),
+        pins_(pins),
+        regions_(regions),
+        sender_(sender),
+        egress_(egress),
+        puller_(puller) {}
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::FetchFrame& frame);
@@ -92,10 +97,6 @@ class Responder final : CopyClient {
   void answer(Read& read, Cause cause, ByteView bytes = {}, SharedBytes shared = nullptr);
   void end_read(PoolIndex token);
 
-  Environment& environment_;
-  Directory& directory_;
-  Links& links_;
-  Endpoints& endpoints_;
   PinCache& pins_;
   Regions& regions_;
   Sender& sender_;

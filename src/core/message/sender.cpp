@@ -53,14 +53,6 @@ bool awaits_connection(const Machine& machine, const CongestionWindow& window) {
 
 }  // namespace
 
-Sender::Sender(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-               const PinCache& pins)
-    : environment_(environment),
-      directory_(directory),
-      links_(links),
-      endpoints_(endpoints),
-      selector_(environment.network.properties().profile, pins) {}
-
 void Sender::send(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy,
                   wire::DirectNumber number) {
   const std::uint64_t length = command.buffer.length;

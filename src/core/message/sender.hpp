@@ -32,9 +32,8 @@
 #include <deque>
 #include <variant>
 
-#include "core/endpoint/endpoints.hpp"
+#include "core/endpoint/engine_part.hpp"
 #include "core/link/ack_requests.hpp"
-#include "core/link/links.hpp"
 #include "core/message/backlog_grace.hpp"
 #include "core/message/held_line.hpp"
 #include "core/message/length_tally.hpp"
@@ -45,7 +44,7 @@
 
 namespace orrery::core {
 
-class Sender {
+class Sender : EnginePart {
  public:
   /// A parked operation's buffer, which stays valid until `give_back`.
   struct Loan {
@@ -54,8 +53,8 @@ class Sender {
     wire::Extent memory;
   };
 
-  Sender(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-         const PinCache& pins);
+  Sender(const EnginePart& common, const PinCache& pins)
+      : EnginePart(common), selector_(environment_.network.properties().profile, pins) {}
 
   /// `copy` is the payload, if the rank has supplied it.
   void send(Endpoint& endpoint, const wire::SendCommand& command, ByteView copy,
@@ -372,10 +371,6 @@ class Sender {
   void finish(PoolIndex index, Cause cause, ByteView payload = {});
   void remove(PoolIndex index);
 
-  Environment& environment_;
-  Directory& directory_;
-  Links& links_;
-  Endpoints& endpoints_;
   Selector selector_;
   AckRequests ack_requests_{environment_, directory_, links_};
   Pool<Outgoing> operations_;

@@ -4,15 +4,14 @@
 // of that stream. So the agent passes on only numbers that it has given to this very endpoint.
 #pragma once
 
-#include "core/endpoint/endpoints.hpp"
+#include "core/endpoint/engine_part.hpp"
 #include "wire/blame.hpp"
 
 namespace orrery::core {
 
-class Tickets {
+class Tickets : EnginePart {
  public:
-  Tickets(Environment& environment, Directory& directory, Endpoints& endpoints)
-      : environment_(environment), directory_(directory), endpoints_(endpoints) {}
+  explicit Tickets(const EnginePart& common) : EnginePart(common) {}
 
   /// It changes with each event after which the sender has ended its sends by itself.
   std::uint32_t proof_of(Endpoint& target, wire::PeerId source, wire::SequenceNumber sequence) {
@@ -40,11 +39,6 @@ class Tickets {
         machine.link.wanted() && ticket.proof == proof_of(target, source, ticket.sequence);
     return is_valid ? &machine : nullptr;
   }
-
- private:
-  Environment& environment_;
-  Directory& directory_;
-  Endpoints& endpoints_;
 };
 
 }  // namespace orrery::core

@@ -13,21 +13,14 @@
 
 namespace orrery::core {
 
-class AccessResponder final : CopyClient {
+class AccessResponder final : EnginePart, CopyClient {
  public:
   /// Of one origin's accesses that wait for one target. Its windows keep it far below this, so
   /// passing it breaks the protocol.
   static constexpr std::uint64_t waiting_bytes_limit = 16 * mebibyte;
 
-  AccessResponder(Environment& environment, Directory& directory, Links& links,
-                  Endpoints& endpoints, Regions& regions, Puller& puller, Receiver& receiver)
-      : environment_(environment),
-        directory_(directory),
-        links_(links),
-        endpoints_(endpoints),
-        regions_(regions),
-        puller_(puller),
-        receiver_(receiver) {}
+  AccessResponder(const EnginePart& common, Regions& regions, Puller& puller, Receiver& receiver)
+      : EnginePart(common), regions_(regions), puller_(puller), receiver_(receiver) {}
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::AccessFrame& frame, ByteView payload);
@@ -74,10 +67,6 @@ class AccessResponder final : CopyClient {
               Cause cause);
   void answer(PoolIndex token, Cause cause, std::uint64_t value = 0, ByteView bytes = {});
 
-  Environment& environment_;
-  Directory& directory_;
-  Links& links_;
-  Endpoints& endpoints_;
   Regions& regions_;
   Puller& puller_;
   Receiver& receiver_;

@@ -21,15 +21,6 @@ constexpr bool is_worth_confirming(Duration round_trip) {
 
 }  // namespace
 
-Puller::Puller(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-               PinCache& pins, Regions& regions)
-    : environment_(environment),
-      directory_(directory),
-      links_(links),
-      endpoints_(endpoints),
-      pins_(pins),
-      regions_(regions) {}
-
 void Puller::start(const Pull& pull, ByteView payload) {
   const PoolIndex index =
       transfers_.add({.pull = pull, .all_registered = pull.proposal == Protocol::pull});

@@ -16,7 +16,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "core/link/links.hpp"
+#include "core/endpoint/engine_part.hpp"
 #include "core/message/machine_lists.hpp"
 #include "core/pacing/fair_queue.hpp"
 #include "core/pacing/ingress_scheduler.hpp"
@@ -41,10 +41,10 @@ struct Pull {
   bool is_of_collective = false;
 };
 
-class Puller final : CopyClient {
+class Puller final : EnginePart, CopyClient {
  public:
-  Puller(Environment& environment, Directory& directory, Links& links, Endpoints& endpoints,
-         PinCache& pins, Regions& regions);
+  Puller(const EnginePart& common, PinCache& pins, Regions& regions)
+      : EnginePart(common), pins_(pins), regions_(regions) {}
 
   /// `payload` is the whole of it, if that has come already.
   void start(const Pull& pull, ByteView payload = {});
@@ -310,10 +310,6 @@ class Puller final : CopyClient {
   void answer_source(Transfer& transfer, Protocol protocol);
   void finish(PoolIndex index);
 
-  Environment& environment_;
-  Directory& directory_;
-  Links& links_;
-  Endpoints& endpoints_;
   PinCache& pins_;
   Regions& regions_;
   IngressScheduler ingress_;
