@@ -1,18 +1,14 @@
 #include "agent/starvation_guard.hpp"
 
-#include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <charconv>
-#include <string_view>
 #include <utility>
 
-#include "base/descriptor.hpp"
+#include "base/proc_files.hpp"
 #include "core/timing.hpp"
 
 namespace orrery::agent {
@@ -26,15 +22,10 @@ constexpr int lowest_priority = 19;
 
 /// Of the whole host. The file reads "LOAD LOAD LOAD RUNNABLE/ALL LAST_ID".
 std::size_t runnable_threads() {
-  const Descriptor file(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
-  std::array<char, 128> buffer{};
-  const ssize_t length = ::read(file.get(), buffer.data(), buffer.size());
-  std::string_view text(buffer.data(), std::max<ssize_t>(length, 0));
+  std::array<char, 128> room;
+  std::string_view text = proc::start_of(proc::open("/proc/loadavg"), room);
   text = text.substr(0, text.find('/'));
-  text.remove_prefix(text.rfind(' ') + 1);
-  std::size_t count = 0;
-  std::from_chars(text.begin(), text.end(), count);
-  return count;
+  return proc::number_after("", text.substr(text.rfind(' ') + 1)).value_or(0);
 }
 
 /// About so many, by the links of their folder. The files that count them visit each of them.

@@ -5,8 +5,9 @@
 
 #include <array>
 #include <cstdio>
-#include <ctime>
 #include <memory>
+
+#include "base/threads.hpp"
 
 namespace orrery {
 
@@ -34,9 +35,7 @@ std::vector<CoreCounts> read_core_counts() {
 
 Duration process_cpu_time(pid_t process) {
   clockid_t clock{};
-  timespec time{};
-  if (::clock_getcpuclockid(process, &clock) == 0) ::clock_gettime(clock, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+  return ::clock_getcpuclockid(process, &clock) == 0 ? time_on(clock) : Duration{};
 }
 
 }  // namespace orrery

@@ -17,6 +17,7 @@ class LoadedLibrary {
   /// No library is unloaded meanwhile.
   static void for_each(std::function<void(const LoadedLibrary&)> visit);
 
+  [[nodiscard]] const char* name() const { return library_.dlpi_name; }
   [[nodiscard]] ElfW(Addr) base() const { return library_.dlpi_addr; }
   [[nodiscard]] std::span<const ElfW(Phdr)> segments() const {
     return {library_.dlpi_phdr, library_.dlpi_phnum};

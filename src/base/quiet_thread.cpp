@@ -1,14 +1,13 @@
 #include "base/quiet_thread.hpp"
 
 #include <dlfcn.h>
-#include <link.h>
 
 #include <algorithm>
 #include <cfenv>
 #include <csignal>
 #include <utility>
 
-#include "base/bytes.hpp"
+#include "base/loaded_library.hpp"
 
 namespace orrery {
 namespace {
@@ -20,15 +19,12 @@ const auto least_stack = reinterpret_cast<std::size_t (*)(const pthread_attr_t*)
 
 /// The C library takes the program's thread-local variables out of every stack.
 std::size_t thread_local_bytes(const pthread_attr_t& attributes) {
-  const auto add = [](dl_phdr_info* module, std::size_t, void* sum) {
-    for (const auto& segment : std::span{module->dlpi_phdr, module->dlpi_phnum}) {
-      if (segment.p_type == PT_TLS)
-        *static_cast<std::size_t*>(sum) += segment.p_memsz + 2 * segment.p_align;
-    }
-    return 0;
-  };
   std::size_t sum = 0;
-  ::dl_iterate_phdr(add, &sum);
+  LoadedLibrary::for_each([&](const LoadedLibrary& library) {
+    for (const auto& segment : library.segments()) {
+      if (segment.p_type == PT_TLS) sum += segment.p_memsz + 2 * segment.p_align;
+    }
+  });
   return least_stack == nullptr ? sum : std::max(sum, least_stack(&attributes));
 }
 

@@ -1,22 +1,17 @@
 #include "base/suspension.hpp"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <climits>
 
-#include "base/bytes.hpp"
+#include "base/proc_files.hpp"
 
 namespace orrery {
 namespace {
 
 /// The number after `label` in a file of /proc, or 0. A long list of groups may come before it.
-std::uint64_t read_field(const char* path, std::string_view label, int base) {
+std::uint64_t read_field(const Descriptor& file, std::string_view label, int base) {
   constexpr std::size_t longest_line = 64;
-  const Descriptor file(::open(path, O_RDONLY | O_CLOEXEC));
   std::array<char, page_bytes> buffer;
   for (off_t offset = 0;; offset += buffer.size() - longest_line) {
     const ssize_t length = ::pread(file.get(), buffer.data(), buffer.size(), offset);
@@ -25,9 +20,7 @@ std::uint64_t read_field(const char* path, std::string_view label, int base) {
     const std::size_t start = text.find(label);
     if (start == std::string_view::npos || text.find('\n', start + 1) == std::string_view::npos)
       continue;
-    std::uint64_t number = 0;
-    std::from_chars(text.begin() + start + label.size(), text.end(), number, base);
-    return number;
+    return proc::number_after<std::uint64_t>(label, text, base).value_or(0);
   }
 }
 
@@ -43,9 +36,9 @@ sigset_t news_signal() {
 
 void end_suspension(pid_t agent, Duration length) {
   // The signal would kill an agent that has only just been started.
-  const std::string status = fmt::format("/proc/{}/status", agent);
   if (length >= least_suspension &&
-      (read_field(status.c_str(), "\nSigBlk:\t", 16) >> (SIGRTMIN - 1) & 1) != 0)
+      (read_field(proc::open("/proc/{}/status", agent), "\nSigBlk:\t", 16) >> (SIGRTMIN - 1) & 1) !=
+          0)
     ::sigqueue(agent, SIGRTMIN,
                {.sival_int = static_cast<int>(std::min<std::int64_t>(length / 1ms, INT_MAX))});
   ::kill(agent, SIGCONT);
@@ -68,11 +61,10 @@ Duration take_suspension() {
 }
 
 bool is_suspended(const Descriptor& agent) {
-  std::array<char, 64> path{};
-  *fmt::format_to(path.data(), "/proc/thread-self/fdinfo/{}", agent.get()) = '\0';
-  const std::uint64_t process = read_field(path.data(), "\nPid:\t", 10);
-  *fmt::format_to(path.data(), "/proc/{}/status", process) = '\0';
-  return (read_field(path.data(), "\nShdPnd:\t", 16) >> (suspension_mark - 1) & 1) != 0;
+  const std::uint64_t process =
+      read_field(proc::open("/proc/thread-self/fdinfo/{}", agent.get()), "\nPid:\t", 10);
+  const Descriptor status = proc::open("/proc/{}/status", process);
+  return (read_field(status, "\nShdPnd:\t", 16) >> (suspension_mark - 1) & 1) != 0;
 }
 
 }  // namespace orrery

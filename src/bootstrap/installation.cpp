@@ -1,10 +1,9 @@
 #include "bootstrap/installation.hpp"
 
-#include <dlfcn.h>
-#include <link.h>
 #include <sys/stat.h>
 
 #include "base/lasting.hpp"
+#include "base/linkage.hpp"
 #include "bootstrap/process.hpp"
 
 namespace orrery::bootstrap {
@@ -13,11 +12,8 @@ namespace {
 /// The shared library or program that this function is part of.
 std::filesystem::path locate_own_file() {
   static constexpr char landmark = 0;
-  Dl_info unused{};
-  link_map* object = nullptr;
-  const bool in_library =
-      ::dladdr1(&landmark, &unused, reinterpret_cast<void**>(&object), RTLD_DL_LINKMAP) != 0 &&
-      *object->l_name != '\0';
+  const link_map* object = library_around(&landmark);
+  const bool in_library = object != nullptr && *object->l_name != '\0';
   std::error_code ignored;
   return std::filesystem::canonical(in_library ? object->l_name : "/proc/self/exe", ignored);
 }

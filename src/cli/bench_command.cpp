@@ -1,7 +1,6 @@
 #include <unistd.h>
 
-#include <filesystem>
-
+#include "base/proc_files.hpp"
 #include "cli/commands.hpp"
 #include "launch/job_plan.hpp"
 #include "launch/output.hpp"
@@ -11,8 +10,7 @@ namespace {
 
 /// The benchmarks are an ordinary user of the library, so they are a program of their own.
 int become_benchmark(std::span<char*> arguments) {
-  std::string program =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("orrery-bench");
+  std::string program = proc::own_program().replace_filename("orrery-bench");
   std::vector<char*> words{program.data()};
   words.insert(words.end(), arguments.begin(), arguments.end());
   words.push_back(nullptr);

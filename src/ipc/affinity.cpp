@@ -1,21 +1,17 @@
 #include "ipc/affinity.hpp"
 
 #include <dirent.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/syscall.h>
 
 #include <cstdlib>
 
+#include "base/proc_files.hpp"
 #include "ipc/cores.hpp"
 
 namespace orrery::ipc {
 
-ProcessThreads::ProcessThreads(pid_t process) {
-  std::array<char, 32> path{};
-  fmt::format_to(path.data(), "/proc/{}/task", process);
-  folder_ = Descriptor(::open(path.data(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-}
+ProcessThreads::ProcessThreads(pid_t process) : folder_(proc::open("/proc/{}/task", process)) {}
 
 void ProcessThreads::for_each(absl::FunctionRef<void(pid_t)> visit) const {
   ::lseek(folder_.get(), 0, SEEK_SET);

@@ -1,7 +1,5 @@
 #include "ipc/call_filter.hpp"
 
-#include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -9,10 +7,11 @@
 
 #include <array>
 #include <cerrno>
-#include <charconv>
 #include <csignal>
 #include <fstream>
 #include <string>
+
+#include "base/proc_files.hpp"
 
 namespace orrery::ipc {
 namespace {
@@ -25,14 +24,6 @@ std::string filters_in(const std::string& path) {
     if (line.starts_with("Seccomp")) found += line;
   }
   return found;
-}
-
-std::optional<int> number_after(std::string_view label, std::string_view text) {
-  const std::size_t start = text.find(label);
-  if (start == std::string_view::npos) return std::nullopt;
-  int number = 0;
-  const auto read = std::from_chars(text.begin() + start + label.size(), text.end(), number);
-  return read.ec == std::errc{} ? std::optional{number} : std::nullopt;
 }
 
 bool has_any_filter() {
@@ -70,7 +61,7 @@ bool survives_splicing(std::optional<pid_t> survivor) {
 }
 
 FilterWatch::FilterWatch()
-    : status_(::open("/proc/self/status", O_RDONLY | O_CLOEXEC)),
+    : status_(proc::open("/proc/self/status")),
       first_count_(count_filters()),
       had_filter_(has_any_filter()) {}
 
@@ -83,11 +74,10 @@ bool FilterWatch::has_new_filter() {
 
 std::optional<int> FilterWatch::count_filters() const {
   std::array<char, 4096> room;
-  const ssize_t length = ::pread(status_.get(), room.data(), room.size(), 0);
-  const std::string_view text(room.data(), std::max<ssize_t>(length, 0));
+  const std::string_view text = proc::start_of(status_, room);
   if (text.find("\nState:\tZ") != std::string_view::npos) return std::nullopt;
-  const std::optional<int> count = number_after("\nSeccomp_filters:\t", text);
-  return count ? count : number_after("\nSeccomp:\t", text);
+  const std::optional<int> count = proc::number_after<int>("\nSeccomp_filters:\t", text);
+  return count ? count : proc::number_after<int>("\nSeccomp:\t", text);
 }
 
 }  // namespace orrery::ipc

@@ -1,18 +1,14 @@
 #include "ipc/channel.hpp"
 
-#include <fcntl.h>
-#include <fmt/format.h>
 #include <linux/futex.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <array>
 #include <climits>
-#include <string_view>
 #include <utility>
 
-#include "base/descriptor.hpp"
 #include "base/error_deadline.hpp"
+#include "base/proc_files.hpp"
 
 namespace orrery::ipc {
 namespace {
@@ -21,17 +17,6 @@ namespace {
 constexpr TimeLimit least_pause = at_most(1s);
 /// A thread that is stopped during a freeze is runnable too, for a moment after the thaw.
 constexpr TimeLimit time_to_stop = at_most(100ms);
-
-/// False if the system won't say.
-bool is_runnable(pid_t process, pid_t thread) {
-  std::array<char, 64> text{};
-  *fmt::format_to(text.data(), "/proc/{}/task/{}/stat", process, thread) = '\0';
-  const Descriptor file(::open(text.data(), O_RDONLY | O_CLOEXEC));
-  const ssize_t length = ::read(file.get(), text.data(), text.size());
-  const std::string_view start(text.data(), std::max<ssize_t>(length, 0));
-  const std::size_t name_end = start.rfind(") ");
-  return name_end != std::string_view::npos && start.substr(name_end).starts_with(") R");
-}
 
 }  // namespace
 
@@ -61,7 +46,7 @@ const Silence& PulseWatch::feel(const std::atomic<std::uint64_t>& pulse, Instant
 bool PulseWatch::is_waking(pid_t thread) const {
   const Duration watched = silence_.watched();
   return awaits_waking_ && thread != 0 && watched >= time_to_stop && watched <= pulse_interval &&
-         is_runnable(process_, thread);
+         proc::state_in(proc::open("/proc/{}/task/{}/stat", process_, thread)) == 'R';
 }
 
 void Channel::call_progress_thread() {

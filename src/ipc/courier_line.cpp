@@ -9,6 +9,7 @@
 #include <csignal>
 #include <vector>
 
+#include "base/proc_files.hpp"
 #include "base/threads.hpp"
 #include "ipc/call_filter.hpp"
 #include "wire/layout.hpp"
@@ -56,12 +57,7 @@ bool is_empty(const Descriptor& pipe) {
 /// Whether a thread is known to have stopped or ended. It does neither inside a system call.
 bool is_halted(pid_t process, pid_t thread, const Descriptor& state_file) {
   if (::tgkill(process, thread, 0) != 0) return true;
-  std::array<char, 64> start{};
-  const ssize_t length = ::pread(state_file.get(), start.data(), start.size(), 0);
-  const std::string_view text(start.data(), std::max<ssize_t>(length, 0));
-  const std::size_t name_end = text.rfind(") ");
-  return name_end != std::string_view::npos &&
-         text.substr(name_end + 2, 1).find_first_of("TtZX") != std::string_view::npos;
+  return std::string_view("TtZX").find(proc::state_in(state_file)) != std::string_view::npos;
 }
 
 }  // namespace
@@ -200,8 +196,7 @@ bool CourierLine::bring_here() {
   if (thread <= 0 || ::tgkill(process_, thread, 0) != 0 || !confine(thread, core)) return false;
   if (!state_file_) {
     // A call that can't be watched would be waited for until a stopped rank runs again.
-    const std::string path = fmt::format("/proc/{}/task/{}/stat", process_, thread);
-    state_file_ = Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    state_file_ = proc::open("/proc/{}/task/{}/stat", process_, thread);
     if (!state_file_ && (errno == EMFILE || errno == ENFILE)) return false;
   }
   core_ = core;

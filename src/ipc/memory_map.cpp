@@ -13,6 +13,8 @@
 #include <numeric>
 #include <string>
 
+#include "base/proc_files.hpp"
+
 namespace orrery::ipc {
 namespace {
 
@@ -87,25 +89,6 @@ std::optional<Query> parse(std::string_view line) {
   return listed;
 }
 
-/// Empty if it can't be read.
-template <typename Read>
-std::string text_from(Read read) {
-  std::string text;
-  for (std::array<char, page_bytes> piece;;) {
-    const ssize_t count = TEMP_FAILURE_RETRY(read(std::span{piece}, std::ssize(text)));
-    if (count <= 0) return count == 0 ? text : std::string();
-    text.append(piece.data(), count);
-  }
-}
-
-/// For a file that nobody has read yet. That needs no `pread`, which a filter is likelier to
-/// refuse.
-std::string text_of_fresh(const Descriptor& file) {
-  return text_from([&](std::span<char> piece, off_t /*offset*/) {
-    return ::read(file.get(), piece.data(), piece.size());
-  });
-}
-
 /// Takes the lines up to that mapping's off the text, which may have other lines in between.
 std::optional<Query> skip_to_mapping(std::string_view& text, std::uint64_t address) {
   while (!text.empty()) {
@@ -119,7 +102,7 @@ std::optional<Query> own_mapping_at(std::uint64_t address) {
   const auto map = MemoryMap::of_this_process();
   if (Query query{.address = address}; ::ioctl(map.file().get(), query_request, &query) == 0)
     return query;
-  const std::string text = text_of_fresh(map.file());
+  const std::string text = proc::text_of(map.file());
   std::string_view rest = text;
   return skip_to_mapping(rest, address);
 }
@@ -127,8 +110,7 @@ std::optional<Query> own_mapping_at(std::uint64_t address) {
 /// Whether that page of this process is a userfaultfd's or a device's. Nothing if the kernel won't
 /// say.
 std::optional<bool> has_other_source(std::uint64_t address) {
-  const std::string text =
-      text_of_fresh(Descriptor(::open("/proc/self/smaps", O_RDONLY | O_CLOEXEC)));
+  const std::string text = proc::text_of(proc::open("/proc/self/smaps"));
   std::string_view rest = text;
   skip_to_mapping(rest, address);
   const std::size_t start = rest.find("VmFlags:");
@@ -188,7 +170,7 @@ std::optional<std::uint64_t> bytes_in_first_mapping(wire::Extent memory) {
 }
 
 MemoryMap MemoryMap::of_this_process() {
-  return MemoryMap(Descriptor(::open("/proc/self/maps", O_RDONLY | O_CLOEXEC)));
+  return MemoryMap(proc::open("/proc/self/maps"));
 }
 
 SharedFile SharedFile::at(std::uint64_t address, const Descriptor& file) {
@@ -255,9 +237,7 @@ std::optional<std::uint64_t> MemoryMap::end_of_lazy_mapping(std::uint64_t addres
 
 std::string MemoryMap::read_text() const {
   const std::lock_guard only_one(reading_->mutex);
-  std::string text = text_from([this](std::span<char> piece, off_t offset) {
-    return ::pread(file_.get(), piece.data(), piece.size(), offset);
-  });
+  std::string text = proc::text_of(file_, true);
   if (!text.empty()) reading_->found_long = text.size() > long_text_bytes;
   return text;
 }

@@ -5,12 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
-#include <map>
-#include <sstream>
 
-#include "base/settings.hpp"
+#include "base/proc_files.hpp"
 #include "launch/job_plan.hpp"
 #include "launch/signals.hpp"
 
@@ -20,34 +16,6 @@ namespace {
 bool has_children() {
   siginfo_t unused{};
   return ::waitid(P_ALL, 0, &unused, WEXITED | WNOHANG | WNOWAIT) == 0;
-}
-
-struct ProcessStatus {
-  pid_t parent = 0;
-  unsigned flags = 0;
-};
-
-/// The file reads "ID (NAME) STATE PARENT GROUP SESSION TERMINAL FOREGROUND FLAGS ...", and the
-/// name may hold any character.
-ProcessStatus status_of(const std::filesystem::path& process) {
-  std::string text;
-  std::getline(std::ifstream(process / "stat"), text, '\0');
-  std::istringstream fields(text.substr(text.rfind(')') + 1));
-  std::string unused;
-  ProcessStatus status;
-  fields >> unused >> status.parent >> unused >> unused >> unused >> unused >> status.flags;
-  return status;
-}
-
-std::multimap<pid_t, pid_t> children_by_parent() {
-  std::multimap<pid_t, pid_t> children;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
-       entry.increment(error)) {
-    if (const auto process = parse_count(entry->path().filename().native()))
-      children.emplace(status_of(entry->path()).parent, static_cast<pid_t>(*process));
-  }
-  return children;
 }
 
 }  // namespace
@@ -89,11 +57,7 @@ std::optional<Ending> reap(pid_t child, const std::function<bool(const Ending&)>
 bool is_ending(pid_t child) {
   // The kernel's PF_EXITING and PF_SIGNALED. A process that dumps its core has only the second.
   constexpr unsigned ending_flags = 0x4 | 0x400;
-  return (status_of(fmt::format("/proc/{}", child)).flags & ending_flags) != 0;
-}
-
-pid_t parent_of(pid_t process) {
-  return status_of(fmt::format("/proc/{}", process)).parent;
+  return (proc::status_of(child).flags & ending_flags) != 0;
 }
 
 bool has_child_in(pid_t group) {
@@ -113,11 +77,10 @@ void adopt_orphans() {
 }
 
 std::vector<pid_t> list_children() {
-  std::vector<pid_t> children;
-  if (!has_children()) return children;
-  const auto all = children_by_parent();
-  for (auto [child, end] = all.equal_range(::getpid()); child != end; ++child)
-    children.push_back(child->second);
+  if (!has_children()) return {};
+  std::vector<pid_t> children = proc::numbers_in("/proc");
+  std::erase_if(children,
+                [](pid_t process) { return proc::status_of(process).parent != ::getpid(); });
   return children;
 }
 

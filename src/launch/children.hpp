@@ -47,9 +47,6 @@ std::optional<Pause> next_pause();
 /// Whether the child has begun to end. Its sockets close after that, and before it can be reaped.
 bool is_ending(pid_t child);
 
-/// It is 0 if the process is gone, or has no parent in this namespace.
-pid_t parent_of(pid_t process);
-
 /// Whether a child that has not been reaped is in the group, whose id then can't have been reused.
 bool has_child_in(pid_t group);
 

@@ -1,18 +1,13 @@
 #include "launch/descendants.hpp"
 
-#include <fmt/format.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
-#include <filesystem>
-#include <fstream>
 #include <thread>
-#include <vector>
 
-#include "base/descriptor.hpp"
+#include "base/proc_files.hpp"
 #include "base/time.hpp"
-#include "launch/children.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -20,26 +15,22 @@ namespace {
 /// For all parents together. One that is deep in the kernel may take any time to stop.
 constexpr Duration patience = 1s;
 
-/// The first character of that field's value, or 0 if the process is gone.
-char status_of(pid_t process, std::string_view field) {
-  std::ifstream status(fmt::format("/proc/{}/status", process));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with(field)) return line[field.size()];
-  }
-  return 0;
+char state_of(pid_t process) {
+  return proc::state_in(proc::open("/proc/{}/stat", process));
 }
 
 bool runs(pid_t process) {
-  const char state = status_of(process, "State:\t");
+  const char state = state_of(process);
   return state == 'R' || state == 'S' || state == 'D';
 }
 
 bool is_traced(pid_t process) {
-  return status_of(process, "TracerPid:\t") != '0';
+  return proc::number_after("\nTracerPid:\t",
+                            proc::text_of(proc::open("/proc/{}/status", process))) != 0;
 }
 
 void suspend_children(pid_t parent, Instant deadline) {
-  for (const pid_t child : children_of(parent)) {
+  for (const pid_t child : proc::children_of(parent)) {
     if (is_traced(child)) continue;
     if (::getpgid(child) != ::getpgid(parent)) {
       while (runs(parent) && Clock::now() < deadline) std::this_thread::sleep_for(1ms);
@@ -50,34 +41,22 @@ void suspend_children(pid_t parent, Instant deadline) {
 }
 
 void resume_children(pid_t parent, bool (*is_chosen)(pid_t)) {
-  for (const pid_t child : children_of(parent)) {
+  for (const pid_t child : proc::children_of(parent)) {
     resume_children(child, is_chosen);
     if (is_chosen(child) && !is_traced(child)) signal_descendant(::getpid(), child, SIGCONT);
   }
 }
 
 bool descends_from(pid_t process, pid_t ancestor) {
-  for (pid_t parent = parent_of(process); parent != 0; parent = parent_of(parent)) {
-    if (parent == ancestor) return true;
-  }
-  return false;
+  do process = proc::status_of(process).parent;
+  while (process != 0 && process != ancestor);
+  return process != 0;
 }
 
 }  // namespace
 
-std::vector<pid_t> children_of(pid_t parent) {
-  std::vector<pid_t> children;
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", parent), error), end;
-       thread != end; thread.increment(error)) {
-    std::ifstream list(thread->path() / "children");
-    for (pid_t child = 0; list >> child;) children.push_back(child);
-  }
-  return children;
-}
-
 bool is_stopped(pid_t process) {
-  const char state = status_of(process, "State:\t");
+  const char state = state_of(process);
   return state == 'T' || state == 't';
 }
 
@@ -94,7 +73,7 @@ void wake_if_stopped(pid_t process) {
 
 void suspend_descendants() {
   const Instant deadline = Clock::now() + patience;
-  for (const pid_t child : children_of(::getpid())) {
+  for (const pid_t child : proc::children_of(::getpid())) {
     if (!is_traced(child)) ::kill(child, SIGSTOP);
     suspend_children(child, deadline);
   }

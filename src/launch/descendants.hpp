@@ -1,15 +1,10 @@
-// Finding, suspending and resuming the processes that a signal to a rank's process group doesn't
+// Suspending and resuming the processes that a signal to a rank's process group doesn't
 // reach, such as a program under `timeout`.
 #pragma once
 
 #include <sys/types.h>
 
-#include <vector>
-
 namespace orrery::launch {
-
-/// Returns none where the kernel keeps no such lists.
-std::vector<pid_t> children_of(pid_t parent);
 
 /// By a signal, or by a debugger.
 bool is_stopped(pid_t process);

@@ -11,6 +11,7 @@
 #include <condition_variable>
 #include <deque>
 
+#include "base/threads.hpp"
 #include "launch/process_lock.hpp"
 #include "launch/thread.hpp"
 
@@ -51,12 +52,6 @@ int write_whole(int target, std::string_view bytes) {
 bool is_pipe(int target) {
   struct stat status {};
   return ::fstat(target, &status) == 0 && S_ISFIFO(status.st_mode);
-}
-
-Duration time_on_core() {
-  timespec used{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return used.tv_sec * 1s + used.tv_nsec * 1ns;
 }
 
 /// As many whole lines as a pipe takes in one piece, or else the first line.
@@ -125,10 +120,10 @@ struct Printer::Queue : std::enable_shared_from_this<Queue> {
     texts.pop_front();
     printing_since = Clock::now();
     lock.unlock();
-    const Duration used_before = time_on_core();
+    const Duration used_before = thread_cpu_time();
     const int error = print(text);
     // The writes' own work is not the reader's doing.
-    const Duration used = time_on_core() - used_before;
+    const Duration used = thread_cpu_time() - used_before;
     lock.lock();
     time_printing += Clock::now() - *printing_since - used;
     printing_since.reset();

@@ -1,34 +1,28 @@
 #include "mpi/machine_code.hpp"
 
-#include <link.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 
+#include "base/loaded_library.hpp"
+
 namespace orrery::mpi {
 
 CodeSegment CodeSegment::around(const void* address) {
-  struct Search {
-    std::uintptr_t address;
-    CodeSegment found;
-  };
-  const auto examine = [](dl_phdr_info* library, std::size_t, void* context) {
-    Search& search = *static_cast<Search*>(context);
-    for (const auto& segment : std::span(library->dlpi_phdr, library->dlpi_phnum)) {
-      const std::uintptr_t start = library->dlpi_addr + segment.p_vaddr;
-      if (segment.p_type != PT_LOAD || search.address - start >= segment.p_filesz) continue;
-      search.found = {{reinterpret_cast<std::uint8_t*>(start), segment.p_filesz},
-                      library->dlpi_name,
-                      segment.p_offset};
-      return 1;
+  CodeSegment found;
+  LoadedLibrary::for_each([&](const LoadedLibrary& library) {
+    for (const auto& segment : library.segments()) {
+      const std::uintptr_t start = library.base() + segment.p_vaddr;
+      if (segment.p_type == PT_LOAD &&
+          reinterpret_cast<std::uintptr_t>(address) - start < segment.p_filesz)
+        found = {{reinterpret_cast<std::uint8_t*>(start), segment.p_filesz},
+                 library.name(),
+                 segment.p_offset};
     }
-    return 0;
-  };
-  Search search{reinterpret_cast<std::uintptr_t>(address)};
-  ::dl_iterate_phdr(examine, &search);
-  return search.found;
+  });
+  return found;
 }
 
 Code CodeSegment::in_file(const std::uint8_t* place, std::size_t length) const {

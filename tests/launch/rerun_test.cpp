@@ -2,7 +2,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "launch/children.hpp"
+#include "base/proc_files.hpp"
 #include "launch/command.hpp"
 #include "launch/rerun/roll.hpp"
 
@@ -119,7 +119,7 @@ TEST(Rerun, AnMpiProgramOutlivesTheFirstSimulatedMachine) {
                          {RESTART_FILE_RANKS, scratch / ""}));
   ASSERT_TRUE(eventually([&] { return std::filesystem::exists(scratch / "state"); }));
   const pid_t agent = std::stoi(job.await("steward's agent of machine 0 is process (\\d+)").at(0));
-  ::kill(launch::parent_of(agent), SIGKILL);
+  ::kill(proc::status_of(agent).parent, SIGKILL);
   job.await("(attempt 2, with machine 2 as machine 0)");
   std::ofstream(scratch / "end").flush();
   EXPECT_EQ(job.wait(), 0);

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "base/descriptor.hpp"
+#include "base/proc_files.hpp"
 #include "base/time.hpp"
 #include "bootstrap/process.hpp"
 #include "cli/wording.hpp"
@@ -35,8 +36,7 @@ void tighten(int resource, rlim_t margin) {
 
 /// With a PMIx server, as scripts and MPI programs get one.
 Outcome<pid_t> start(int machines, int ranks_per_machine, const Descriptor& errors) {
-  std::error_code ignored;
-  const std::string self = std::filesystem::read_symlink("/proc/self/exe", ignored);
+  const std::string self = proc::own_program();
   auto environment = bootstrap::Environment::of_this_process();
   for (const char* name : {"ORRERY_TRACE_FOLDER", "ORRERY_METRICS"}) environment.remove(name);
   return bootstrap::spawn(

@@ -1,15 +1,11 @@
 #include "cli/status/discovery.hpp"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
 #include <map>
 
-#include "base/descriptor.hpp"
-#include "base/settings.hpp"
+#include "base/proc_files.hpp"
 #include "launch/rerun/roles.hpp"
 
 namespace orrery::cli {
@@ -23,22 +19,9 @@ struct FoundAgent {
   wire::JobTable table;
 };
 
-std::string read_process_file(pid_t process, std::string_view name) {
-  std::ifstream file(fmt::format("/proc/{}/{}", process, name));
-  std::string text;
-  std::getline(file, text);
-  return text;
-}
-
-/// 0 if it has none, or is gone.
-pid_t parent_of(pid_t process) {
-  const std::string status = read_process_file(process, "stat");
-  const std::size_t start = status.rfind(')') + std::strlen(") S ");
-  return start < status.size() ? static_cast<pid_t>(std::strtol(&status[start], nullptr, 10)) : 0;
-}
-
 std::string command_of(pid_t process) {
-  std::string words = read_process_file(process, "cmdline");
+  std::string words = proc::text_of(proc::open("/proc/{}/cmdline", process));
+  words = words.substr(0, words.find('\n'));
   std::ranges::replace(words, '\0', ' ');
   words.erase(words.find_last_not_of(' ') + 1);
   return words.erase(0, words.rfind('/', words.find(' ')) + 1);
@@ -60,21 +43,9 @@ std::vector<std::byte> read_plan_file(pid_t process) {
 
 /// Under `rerun`, it is the attempt that the user wants to see.
 bool serves_stewards(pid_t agent) {
-  std::ifstream file(fmt::format("/proc/{}/environ", agent));
-  for (std::string entry; std::getline(file, entry, '\0');) {
-    if (entry.starts_with(launch::rerun_variable::folder)) return true;
-  }
-  return false;
-}
-
-std::vector<pid_t> list_processes() {
-  std::vector<pid_t> processes;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
-    if (const auto process = parse_count(entry.path().filename().string()))
-      processes.push_back(static_cast<pid_t>(*process));
-  }
-  return processes;
+  return std::ranges::any_of(
+      proc::entries_of(proc::open("/proc/{}/environ", agent)),
+      [](const auto& entry) { return entry.starts_with(launch::rerun_variable::folder); });
 }
 
 std::optional<FoundAgent> read_plan(pid_t process) {
@@ -96,13 +67,14 @@ std::string JobAccess::name() const {
 bool LocalJob::answers_to(const std::string& choice) const {
   if (choice.size() >= shortest_name) return access.name().starts_with(choice);
   return std::ranges::any_of(agents, [&](pid_t process) {
-    while (process > 0 && std::to_string(process) != choice) process = parent_of(process);
+    while (process > 0 && std::to_string(process) != choice)
+      process = proc::status_of(process).parent;
     return process > 0;
   });
 }
 
 bool has_agent_of_another_version() {
-  return std::ranges::any_of(list_processes(), [](pid_t process) {
+  return std::ranges::any_of(proc::numbers_in("/proc"), [](pid_t process) {
     const std::vector<std::byte> content = read_plan_file(process);
     ByteView bytes = content;
     const auto plan = take<wire::AgentPlan>(bytes);
@@ -112,14 +84,14 @@ bool has_agent_of_another_version() {
 
 std::vector<LocalJob> find_local_jobs() {
   std::map<std::uint64_t, LocalJob> by_name;
-  for (const pid_t process : list_processes()) {
+  for (const pid_t process : proc::numbers_in("/proc")) {
     const auto agent = read_plan(process);
     if (!agent || serves_stewards(process)) continue;
     const wire::AgentId& agent_id = agent->table.machines[agent->plan.machine.value];
     LocalJob& job = by_name[agent_id.job];
     if (job.agents.empty()) {
       job.access = {agent->plan.secret, agent->table};
-      if (agent->plan.owned != 0) job.command = command_of(parent_of(process));
+      if (agent->plan.owned != 0) job.command = command_of(proc::status_of(process).parent);
     }
     // An agent that has rejoined is at an address that the others' plans don't have.
     if (agent_id.machine.value < job.access.table.machines.size()) {

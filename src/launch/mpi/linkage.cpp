@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/descriptor.hpp"
+#include "base/proc_files.hpp"
 #include "bootstrap/process.hpp"
 #include "launch/mpi/elf_file.hpp"
 
@@ -31,12 +32,7 @@ std::string list_libraries(const std::filesystem::path& file) {
        .descriptors = {bootstrap::null_device, pipe->write.get(), bootstrap::null_device}});
   if (!process) return {};
   pipe->write = {};
-  std::string listing;
-  std::array<char, 4096> part{};
-  for (ssize_t length = 0;
-       (length = TEMP_FAILURE_RETRY(::read(pipe->read.get(), part.data(), part.size()))) > 0;) {
-    listing.append(part.data(), length);
-  }
+  std::string listing = proc::text_of(pipe->read);
   ::waitpid(*process, nullptr, 0);
   return listing;
 }

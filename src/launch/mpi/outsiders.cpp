@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/proc_files.hpp"
 #include "launch/mpi/process_view.hpp"
 
 namespace orrery::launch {
@@ -24,7 +25,7 @@ std::vector<Outsider> find_outsiders(pid_t launcher, const Owners& members) {
   if (pipes.empty() || !unnamed) return outsiders;
   const dev_t device_of_unnamed = ProcessView(::getpid()).open_file(unnamed->read.get()).device;
   std::multimap<ProcessView::OpenFile, pid_t> writers;
-  for (const pid_t process : ProcessView::all_on_this_host()) {
+  for (const pid_t process : proc::numbers_in("/proc")) {
     const ProcessView::OpenFile output = ProcessView(process).open_file(STDOUT_FILENO);
     if (output.type == S_IFIFO && !members.contains(process)) writers.emplace(output, process);
   }

@@ -1,6 +1,5 @@
 #include "launch/mpi/process_view.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -8,8 +7,7 @@
 #include <algorithm>
 #include <sstream>
 
-#include "base/settings.hpp"
-#include "launch/descendants.hpp"
+#include "base/proc_files.hpp"
 
 namespace orrery::launch {
 
@@ -42,47 +40,29 @@ std::vector<MapEntry> read_map(const fs::path& path) {
   return entries;
 }
 
-std::vector<int> numbers_in(const fs::path& folder) {
-  std::vector<int> numbers;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
-    if (const auto number = parse_count(entry->path().filename().native()))
-      numbers.push_back(static_cast<int>(*number));
-  }
-  return numbers;
-}
-
 }  // namespace
 
-std::vector<pid_t> ProcessView::all_on_this_host() {
-  return numbers_in("/proc");
-}
-
 std::vector<pid_t> ProcessView::all_below_this_one() {
-  std::vector<pid_t> found = children_of(::getpid());
+  std::vector<pid_t> found = proc::children_of(::getpid());
   for (std::size_t next = 0; next < found.size(); ++next)
-    std::ranges::copy(children_of(found[next]), std::back_inserter(found));
+    std::ranges::copy(proc::children_of(found[next]), std::back_inserter(found));
   return found;
 }
 
 ProcessView::ProcessView(pid_t process) : id_(process), folder_(fmt::format("/proc/{}", process)) {}
 
 std::string ProcessView::name() const {
-  std::string name;
-  std::getline(std::ifstream(folder_ / "comm"), name);
-  return name;
+  const std::string name = proc::text_of(proc::open("/proc/{}/comm", id_));
+  return name.substr(0, name.find('\n'));
 }
 
 std::vector<std::string> ProcessView::command() const {
-  std::vector<std::string> words;
-  std::ifstream file(folder_ / "cmdline");
-  for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
-  return words;
+  return proc::entries_of(proc::open("/proc/{}/cmdline", id_));
 }
 
 std::vector<std::string> ProcessView::thread_names() const {
   std::vector<std::string> names;
-  for (const pid_t thread : numbers_in(folder_ / "task"))
+  for (const pid_t thread : proc::numbers_in(folder_ / "task"))
     names.push_back(ProcessView(thread).name());
   return names;
 }
@@ -136,7 +116,7 @@ fs::path ProcessView::path_of(const Image& image) const {
 }
 
 std::string ProcessView::read(std::uint64_t address, std::uint64_t length) const {
-  if (!memory_) memory_ = Descriptor(::open((folder_ / "mem").c_str(), O_RDONLY | O_CLOEXEC));
+  if (!memory_) memory_ = proc::open("/proc/{}/mem", id_);
   std::string bytes(length, '\0');
   const ssize_t got = ::pread(memory_.get(), bytes.data(), length, static_cast<off_t>(address));
   bytes.resize(std::max<ssize_t>(got, 0));
@@ -161,14 +141,14 @@ ProcessView::OpenFile ProcessView::open_file(int descriptor) const {
 
 std::vector<ProcessView::OpenFile> ProcessView::open_files() const {
   std::vector<OpenFile> files;
-  for (const int descriptor : numbers_in(folder_ / "fd")) files.push_back(open_file(descriptor));
+  for (const int descriptor : proc::numbers_in(folder_ / "fd"))
+    files.push_back(open_file(descriptor));
   return files;
 }
 
 std::optional<Environment> ProcessView::first_environment() const {
   Environment environment;
-  std::ifstream file(folder_ / "environ");
-  for (std::string entry; std::getline(file, entry, '\0');) {
+  for (const std::string& entry : proc::entries_of(proc::open("/proc/{}/environ", id_))) {
     if (entry.find('=') == std::string::npos) return std::nullopt;
     environment.put(entry);
   }

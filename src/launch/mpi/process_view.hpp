@@ -27,7 +27,6 @@ class ProcessView {
     friend auto operator<=>(const OpenFile&, const OpenFile&) = default;
   };
 
-  static std::vector<pid_t> all_on_this_host();
   static std::vector<pid_t> all_below_this_one();
 
   explicit ProcessView(pid_t process);

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/proc_files.hpp"
 #include "base/threads.hpp"
 #include "launch/descendants.hpp"
 #include "launch/mpi/singleton.hpp"
@@ -94,7 +95,7 @@ void SingletonSearch::search() {
   const Duration used_before = thread_cpu_time();
   const std::uint64_t timer = timer_;
   Owners members;
-  for (const pid_t child : children_of(host_.launcher)) {
+  for (const pid_t child : proc::children_of(host_.launcher)) {
     if (child != ::getpid() && !host_.is_exempt(child)) search_below(child, members);
   }
   topology_readers_.forget_ended();
@@ -123,7 +124,8 @@ void SingletonSearch::search_below(pid_t child, Owners& members) {
       // It gets no grace, in which it would compute and save wrong results.
       signal_descendant(host_.launcher, id, SIGKILL);
     }
-    for (const pid_t next : children_of(id)) pending.emplace_back(next, ancestry.with(process));
+    for (const pid_t next : proc::children_of(id))
+      pending.emplace_back(next, ancestry.with(process));
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/descriptor.hpp"
 #include "base/error_deadline.hpp"
+#include "base/proc_files.hpp"
 #include "launch/rerun/roles.hpp"
 
 namespace orrery::launch {
@@ -46,7 +47,7 @@ class Attempt {
 
   const Options& options_;
   const bootstrap::Environment environment_ = bootstrap::Environment::of_this_process();
-  const std::filesystem::path program_ = own_program();
+  const std::filesystem::path program_ = proc::own_program();
   const std::filesystem::path folder_;
   /// Where each attempt begins to read, if the standard input is a file.
   const off_t input_offset_ = environment_.find(bootstrap::variable::restarted) == "1"

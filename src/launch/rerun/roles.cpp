@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <wordexp.h>
 
-#include <fstream>
 #include <sstream>
 
+#include "base/proc_files.hpp"
 #include "base/settings.hpp"
 #include "bootstrap/environment.hpp"
 
@@ -35,16 +35,8 @@ std::string Assignment::text() const {
                      part.notes);
 }
 
-std::filesystem::path own_program() {
-  std::error_code ignored;
-  return std::filesystem::read_symlink("/proc/self/exe", ignored);
-}
-
 std::vector<std::string> own_arguments() {
-  std::vector<std::string> words;
-  std::ifstream file("/proc/self/cmdline");
-  for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
-  return words;
+  return proc::entries_of(proc::open("/proc/self/cmdline"));
 }
 
 bool has_rerun_role() {
@@ -65,7 +57,7 @@ tl::expected<JobPlan, Failure> plan_stewards(JobPlan plan) {
   options.binding = Binding::none;
   options.checkpoint_folder.clear();
   options.grace_seconds += steward_slack_seconds;
-  plan.program = own_program();
+  plan.program = proc::own_program();
   plan.folder = name_folder();
   ::setenv(rerun_variable::folder, plan.folder.c_str(), 1);
   plan.environment_of_stewards = bootstrap::Environment::of_this_process();

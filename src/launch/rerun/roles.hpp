@@ -37,7 +37,6 @@ struct AttemptNote {
   std::uint16_t failure = 0;
 };
 
-std::filesystem::path own_program();
 std::vector<std::string> own_arguments();
 
 /// Whether this process is a steward, or the launcher of an attempt.

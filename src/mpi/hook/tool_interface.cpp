@@ -1,5 +1,6 @@
 #include "mpi/hook/tool_interface.hpp"
 
+#include "base/loaded_library.hpp"
 #include "mpi/open_mpi.hpp"
 
 #if OMPI_MAJOR_VERSION < 5
@@ -11,10 +12,9 @@ extern "C" {
 #endif
 
 #include <dlfcn.h>
-#include <link.h>
 
+#include <cstring>
 #include <string>
-#include <string_view>
 #include <vector>
 
 namespace orrery::mpi::hook {
@@ -32,12 +32,10 @@ void retain_common_libraries() {
   int variables = 0;
   if (OMPI_MAJOR_VERSION >= 5 || PMPI_T_cvar_get_num(&variables) != MPI_SUCCESS) return;
   std::vector<std::string> names;
-  const auto note = [](dl_phdr_info* library, std::size_t, void* list) {
-    if (std::string_view(library->dlpi_name).find("/libmca_common_") != std::string_view::npos)
-      static_cast<std::vector<std::string>*>(list)->emplace_back(library->dlpi_name);
-    return 0;
-  };
-  ::dl_iterate_phdr(note, &names);
+  LoadedLibrary::for_each([&](const LoadedLibrary& library) {
+    if (std::strstr(library.name(), "/libmca_common_") != nullptr)
+      names.emplace_back(library.name());
+  });
   for (const std::string& name : names) ::dlopen(name.c_str(), RTLD_LAZY | RTLD_NOLOAD);
 }
 

@@ -3,11 +3,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
 #include <optional>
 #include <string>
 #include <thread>
 
+#include "base/proc_files.hpp"
 #include "mpi/io/open_file_locks.hpp"
 #include "mpi/pml/messenger.hpp"
 
@@ -204,9 +204,8 @@ std::vector<Rank> lost_ranks() {
 /// children pass for that rank.
 bool may_be_rank(pid_t holder, Rank rank) {
   if (holder <= 0) return true;
-  std::ifstream environment("/proc/" + std::to_string(holder) + "/environ");
   constexpr std::string_view name = "PMIX_RANK=";
-  for (std::string entry; std::getline(environment, entry, '\0');) {
+  for (const std::string& entry : proc::entries_of(proc::open("/proc/{}/environ", holder))) {
     if (entry.starts_with(name)) return entry.substr(name.size()) == std::to_string(rank.value);
   }
   return true;

@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <fstream>
 #include <mutex>
 #include <set>
@@ -15,6 +14,7 @@
 
 #include "base/classic_text.hpp"
 #include "base/lasting.hpp"
+#include "base/proc_files.hpp"
 
 namespace orrery::mpi::io {
 namespace {
@@ -36,10 +36,7 @@ bool is_duplicate(int one, int other) {
 
 std::vector<int> other_descriptors_of(int descriptor) {
   std::vector<int> found;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; entry != end;
-       entry.increment(error)) {
-    const int other = std::stoi(entry->path().filename());
+  for (const int other : proc::numbers_in("/proc/self/fd")) {
     if (other == descriptor || !is_same_file(other, descriptor)) continue;
     const auto has_its_locks = [&](int earlier) { return is_duplicate(earlier, other); };
     if (std::ranges::none_of(found, has_its_locks)) found.push_back(other);

@@ -2,11 +2,12 @@
 
 #include <linux/membarrier.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstring>
+
+#include "base/descriptor.hpp"
 
 namespace orrery::mpi::osc {
 namespace {
@@ -17,8 +18,7 @@ bool membarrier(int command) {
 
 /// The neighbours' parts would take those that the program counts on.
 bool has_few_addresses() {
-  rlimit limit{};
-  return ::getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY;
+  return address_space_limit() != UINT64_MAX;
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "net/bulk/lane_watch.hpp"
 
-#include "os/sleepers.hpp"
+#include "base/proc_files.hpp"
 
 namespace orrery::net {
 namespace {
@@ -44,7 +44,9 @@ std::vector<LaneWatch::Stuck> LaneWatch::look(Instant now) {
     Sighting& sighting = sightings_[thread] = {lane->number(), lane->steps()};
     const Sighting& before = last[thread];
     if (before.lane != sighting.lane || before.step != sighting.step) continue;
-    sighting.asleep = before.asleep + (os::is_asleep(thread).value_or(false) ? 1 : 0);
+    // A thread that only waits for a core is runnable.
+    const char state = proc::state_in(proc::open("/proc/self/task/{}/stat", thread));
+    sighting.asleep = before.asleep + (state != 0 && state != 'R' ? 1 : 0);
     if (sighting.asleep >= least_looks_asleep)
       stuck.push_back({lane, sighting.asleep * look_interval});
   }

@@ -1,7 +1,5 @@
 #include "net/tcp/knocker.hpp"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 
 #include "base/error_deadline.hpp"
@@ -19,10 +17,8 @@ constexpr TimeLimit interval_at_slow_agent = at_most(1s);
 
 /// Descriptors are numbered lowest first. The last few are left for endpoints that attach.
 bool is_among_the_last(const Descriptor& socket) {
-  constexpr rlim_t kept = 64;
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  return static_cast<rlim_t>(socket.get()) + kept >= limit.rlim_cur;
+  constexpr std::uint64_t kept = 64;
+  return socket.get() + kept >= open_file_limit();
 }
 
 }  // namespace
