@@ -25,27 +25,85 @@ Bytes bytes(const iovec* parts, size_t count) {
   return count == 0 ? Bytes{} : bytes(parts->iov_base, parts->iov_len);
 }
 
-template <typename Message>
-Transfer transfer_of(const Message& message, uint64_t flags) {
-  return {flags, bytes(message.msg_iov, message.iov_count), message.addr, message.context,
-          message.data};
+/// An untagged receive takes any tag.
+TagFilter filter_of(uint64_t tag = 0, uint64_t ignore = UINT64_MAX) {
+  return {Tag{tag}, ignore};
 }
 
-uint64_t sending(fid_ep* self, uint64_t kind) {
-  return kind | FI_SEND | of(self).transmit_flags();
-}
+/// The spellings of one kind of transfer. `Extra` are the arguments that only it has: a tag and the
+/// bits to ignore, or an offset and a key.
+template <uint64_t kind, typename... Extra>
+struct Spellings {
+  static constexpr bool has(uint64_t flag) { return (kind & flag) != 0; }
 
-uint64_t receiving(fid_ep* self, uint64_t kind) {
-  return kind | FI_RECV | of(self).receive_flags();
-}
+  static uint64_t usual_flags(fid_ep* self) {
+    return has(FI_RECV) ? of(self).receive_flags() : of(self).transmit_flags();
+  }
 
-uint64_t accessing(fid_ep* self, uint64_t kind) {
-  return kind | of(self).transmit_flags();
-}
+  static ssize_t post(fid_ep* self, Transfer transfer, Extra... extra) {
+    transfer.flags |= kind;
+    if constexpr (has(FI_READ))
+      return of(self).read(transfer, {extra...});
+    else if constexpr (has(FI_WRITE))
+      return of(self).write(transfer, {extra...});
+    else if constexpr (has(FI_SEND))
+      return of(self).send(transfer, Tag{extra...});
+    else
+      return of(self).receive(transfer, filter_of(extra...));
+  }
 
-bool is_one_piece(const fi_msg_rma& message) {
-  return message.iov_count <= 1 && message.rma_iov_count == 1 &&
-         message.rma_iov->len == bytes(message.msg_iov, message.iov_count).size();
+  template <typename Void>
+  static ssize_t plain(fid_ep* self, Void* start, size_t length, void*, fi_addr_t peer,
+                       Extra... extra, void* context) {
+    return post(self, {usual_flags(self), bytes(start, length), peer, context}, extra...);
+  }
+
+  static ssize_t vector(fid_ep* self, const iovec* parts, void**, size_t count, fi_addr_t peer,
+                        Extra... extra, void* context) {
+    if (count > 1) return invalid;
+    return post(self, {usual_flags(self), bytes(parts, count), peer, context}, extra...);
+  }
+
+  template <typename Message>
+  static ssize_t described(fid_ep* self, const Message* message, uint64_t flags) {
+    if (message->iov_count > 1) return invalid;
+    const Transfer transfer{flags, bytes(message->msg_iov, message->iov_count), message->addr,
+                            message->context, message->data};
+    if constexpr (has(FI_RMA)) {
+      if (message->rma_iov_count != 1 || message->rma_iov->len != transfer.buffer.size())
+        return invalid;
+      return post(self, transfer, message->rma_iov->addr, message->rma_iov->key);
+    } else if constexpr (kind == (FI_TAGGED | FI_RECV)) {
+      return post(self, transfer, message->tag, message->ignore);
+    } else if constexpr (kind == (FI_TAGGED | FI_SEND)) {
+      return post(self, transfer, message->tag);
+    } else {
+      return post(self, transfer);
+    }
+  }
+
+  static ssize_t inject(fid_ep* self, const void* start, size_t length, fi_addr_t to,
+                        Extra... extra) {
+    return post(self, {injected, bytes(start, length), to}, extra...);
+  }
+
+  static ssize_t plain_with_data(fid_ep* self, const void* start, size_t length, void*,
+                                 uint64_t data, fi_addr_t to, Extra... extra, void* context) {
+    return post(self, {usual_flags(self) | with_data, bytes(start, length), to, context, data},
+                extra...);
+  }
+
+  static ssize_t inject_with_data(fid_ep* self, const void* start, size_t length, uint64_t data,
+                                  fi_addr_t to, Extra... extra) {
+    return post(self, {injected | with_data, bytes(start, length), to, nullptr, data}, extra...);
+  }
+};
+
+/// The tables for messages, tagged messages and memory all list their calls in this order.
+template <typename Table, typename In, typename Out>
+constexpr Table table_of() {
+  return {sizeof(Table), In::plain,      In::vector,  In::described,        Out::plain,
+          Out::vector,   Out::described, Out::inject, Out::plain_with_data, Out::inject_with_data};
 }
 
 ssize_t apply(fid_ep* self, uint64_t flags, size_t count, fi_addr_t peer, Place place,
@@ -78,176 +136,13 @@ int is_valid(fid_ep* /*self*/, fi_datatype type, fi_op operation, size_t* count)
 
 }  // namespace
 
-fi_ops_msg message_calls{
-    .size = sizeof(message_calls),
-    .recv =
-        [](fid_ep* self, void* start, size_t length, void*, fi_addr_t from, void* context) {
-          return of(self).receive({receiving(self, FI_MSG), bytes(start, length), from, context});
-        },
-    .recvv =
-        [](fid_ep* self, const iovec* parts, void**, size_t count, fi_addr_t from, void* context) {
-          if (count > 1) return invalid;
-          return of(self).receive({receiving(self, FI_MSG), bytes(parts, count), from, context});
-        },
-    .recvmsg =
-        [](fid_ep* self, const fi_msg* message, uint64_t flags) {
-          if (message->iov_count > 1) return invalid;
-          return of(self).receive(transfer_of(*message, flags | FI_MSG | FI_RECV));
-        },
-    .send =
-        [](fid_ep* self, const void* start, size_t length, void*, fi_addr_t to, void* context) {
-          return of(self).send({sending(self, FI_MSG), bytes(start, length), to, context});
-        },
-    .sendv =
-        [](fid_ep* self, const iovec* parts, void**, size_t count, fi_addr_t to, void* context) {
-          if (count > 1) return invalid;
-          return of(self).send({sending(self, FI_MSG), bytes(parts, count), to, context});
-        },
-    .sendmsg =
-        [](fid_ep* self, const fi_msg* message, uint64_t flags) {
-          if (message->iov_count > 1) return invalid;
-          return of(self).send(transfer_of(*message, flags | FI_MSG | FI_SEND));
-        },
-    .inject =
-        [](fid_ep* self, const void* start, size_t length, fi_addr_t to) {
-          return of(self).send({FI_MSG | FI_SEND | injected, bytes(start, length), to});
-        },
-    .senddata =
-        [](fid_ep* self, const void* start, size_t length, void*, uint64_t data, fi_addr_t to,
-           void* context) {
-          return of(self).send(
-              {sending(self, FI_MSG | with_data), bytes(start, length), to, context, data});
-        },
-    .injectdata =
-        [](fid_ep* self, const void* start, size_t length, uint64_t data, fi_addr_t to) {
-          return of(self).send(
-              {FI_MSG | FI_SEND | injected | with_data, bytes(start, length), to, nullptr, data});
-        }};
-
-fi_ops_tagged tagged_calls{
-    .size = sizeof(tagged_calls),
-    .recv =
-        [](fid_ep* self, void* start, size_t length, void*, fi_addr_t from, uint64_t tag,
-           uint64_t ignore, void* context) {
-          return of(self).receive({receiving(self, FI_TAGGED), bytes(start, length), from, context},
-                                  {Tag{tag}, ignore});
-        },
-    .recvv =
-        [](fid_ep* self, const iovec* parts, void**, size_t count, fi_addr_t from, uint64_t tag,
-           uint64_t ignore, void* context) {
-          if (count > 1) return invalid;
-          return of(self).receive({receiving(self, FI_TAGGED), bytes(parts, count), from, context},
-                                  {Tag{tag}, ignore});
-        },
-    .recvmsg =
-        [](fid_ep* self, const fi_msg_tagged* message, uint64_t flags) {
-          if (message->iov_count > 1) return invalid;
-          return of(self).receive(transfer_of(*message, flags | FI_TAGGED | FI_RECV),
-                                  {Tag{message->tag}, message->ignore});
-        },
-    .send =
-        [](fid_ep* self, const void* start, size_t length, void*, fi_addr_t to, uint64_t tag,
-           void* context) {
-          return of(self).send({sending(self, FI_TAGGED), bytes(start, length), to, context},
-                               Tag{tag});
-        },
-    .sendv =
-        [](fid_ep* self, const iovec* parts, void**, size_t count, fi_addr_t to, uint64_t tag,
-           void* context) {
-          if (count > 1) return invalid;
-          return of(self).send({sending(self, FI_TAGGED), bytes(parts, count), to, context},
-                               Tag{tag});
-        },
-    .sendmsg =
-        [](fid_ep* self, const fi_msg_tagged* message, uint64_t flags) {
-          if (message->iov_count > 1) return invalid;
-          return of(self).send(transfer_of(*message, flags | FI_TAGGED | FI_SEND),
-                               Tag{message->tag});
-        },
-    .inject =
-        [](fid_ep* self, const void* start, size_t length, fi_addr_t to, uint64_t tag) {
-          return of(self).send({FI_TAGGED | FI_SEND | injected, bytes(start, length), to},
-                               Tag{tag});
-        },
-    .senddata =
-        [](fid_ep* self, const void* start, size_t length, void*, uint64_t data, fi_addr_t to,
-           uint64_t tag, void* context) {
-          return of(self).send(
-              {sending(self, FI_TAGGED | with_data), bytes(start, length), to, context, data},
-              Tag{tag});
-        },
-    .injectdata =
-        [](fid_ep* self, const void* start, size_t length, uint64_t data, fi_addr_t to,
-           uint64_t tag) {
-          return of(self).send(
-              {FI_TAGGED | FI_SEND | injected | with_data, bytes(start, length), to, nullptr, data},
-              Tag{tag});
-        }};
-
-fi_ops_rma memory_calls{
-    .size = sizeof(memory_calls),
-    .read =
-        [](fid_ep* self, void* start, size_t length, void*, fi_addr_t from, uint64_t offset,
-           uint64_t key, void* context) {
-          return of(self).read(
-              {accessing(self, FI_RMA | FI_READ), bytes(start, length), from, context},
-              {offset, key});
-        },
-    .readv =
-        [](fid_ep* self, const iovec* parts, void**, size_t count, fi_addr_t from, uint64_t offset,
-           uint64_t key, void* context) {
-          if (count > 1) return invalid;
-          return of(self).read(
-              {accessing(self, FI_RMA | FI_READ), bytes(parts, count), from, context},
-              {offset, key});
-        },
-    .readmsg =
-        [](fid_ep* self, const fi_msg_rma* message, uint64_t flags) {
-          if (!is_one_piece(*message)) return invalid;
-          return of(self).read(transfer_of(*message, flags | FI_RMA | FI_READ),
-                               {message->rma_iov->addr, message->rma_iov->key});
-        },
-    .write =
-        [](fid_ep* self, const void* start, size_t length, void*, fi_addr_t to, uint64_t offset,
-           uint64_t key, void* context) {
-          return of(self).write(
-              {accessing(self, FI_RMA | FI_WRITE), bytes(start, length), to, context},
-              {offset, key});
-        },
-    .writev =
-        [](fid_ep* self, const iovec* parts, void**, size_t count, fi_addr_t to, uint64_t offset,
-           uint64_t key, void* context) {
-          if (count > 1) return invalid;
-          return of(self).write(
-              {accessing(self, FI_RMA | FI_WRITE), bytes(parts, count), to, context},
-              {offset, key});
-        },
-    .writemsg =
-        [](fid_ep* self, const fi_msg_rma* message, uint64_t flags) {
-          if (!is_one_piece(*message)) return invalid;
-          return of(self).write(transfer_of(*message, flags | FI_RMA | FI_WRITE),
-                                {message->rma_iov->addr, message->rma_iov->key});
-        },
-    .inject =
-        [](fid_ep* self, const void* start, size_t length, fi_addr_t to, uint64_t offset,
-           uint64_t key) {
-          return of(self).write({FI_RMA | FI_WRITE | injected, bytes(start, length), to},
-                                {offset, key});
-        },
-    .writedata =
-        [](fid_ep* self, const void* start, size_t length, void*, uint64_t data, fi_addr_t to,
-           uint64_t offset, uint64_t key, void* context) {
-          return of(self).write({accessing(self, FI_RMA | FI_WRITE | with_data),
-                                 bytes(start, length), to, context, data},
-                                {offset, key});
-        },
-    .injectdata =
-        [](fid_ep* self, const void* start, size_t length, uint64_t data, fi_addr_t to,
-           uint64_t offset, uint64_t key) {
-          return of(self).write(
-              {FI_RMA | FI_WRITE | injected | with_data, bytes(start, length), to, nullptr, data},
-              {offset, key});
-        }};
+fi_ops_msg message_calls =
+    table_of<fi_ops_msg, Spellings<FI_MSG | FI_RECV>, Spellings<FI_MSG | FI_SEND>>();
+fi_ops_tagged tagged_calls =
+    table_of<fi_ops_tagged, Spellings<FI_TAGGED | FI_RECV, uint64_t, uint64_t>,
+             Spellings<FI_TAGGED | FI_SEND, uint64_t>>();
+fi_ops_rma memory_calls = table_of<fi_ops_rma, Spellings<FI_RMA | FI_READ, uint64_t, uint64_t>,
+                                   Spellings<FI_RMA | FI_WRITE, uint64_t, uint64_t>>();
 
 fi_ops_atomic atomic_calls{
     .size = sizeof(atomic_calls),
