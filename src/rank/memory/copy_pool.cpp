@@ -1,9 +1,8 @@
 #include "rank/memory/copy_pool.hpp"
 
+#include <sanitizer/asan_interface.h>
 #include <new>
 #include <utility>
-
-#include "base/poison.hpp"
 
 namespace orrery::rank {
 
@@ -17,7 +16,7 @@ std::byte* CopyPool::take(std::size_t length) {
   if (block != nullptr) [[likely]] {
     spares_[size_class] = spares_[size_class]->next;
     spare_bytes_ -= block_bytes(size_class);
-    unpoison(block, block_bytes(size_class));
+    ASAN_UNPOISON_MEMORY_REGION(block, block_bytes(size_class));
   } else {
     if (would_hold_too_much(length)) free_spares();
     if (would_hold_too_much(length)) long_copies_.release_if_unused();
@@ -32,7 +31,7 @@ void CopyPool::give_back(ByteSpan block) {
   if (long_copies_.holds(block)) return long_copies_.give_back(block);
   const std::size_t size_class = class_of(block.size());
   spares_[size_class] = new (block.data()) Spare{spares_[size_class]};
-  poison(block.data() + sizeof(Spare), block_bytes(size_class) - sizeof(Spare));
+  ASAN_POISON_MEMORY_REGION(block.data() + sizeof(Spare), block_bytes(size_class) - sizeof(Spare));
   spare_bytes_ += block_bytes(size_class);
   used_ -= block.size();
 }

@@ -1,10 +1,9 @@
 #include "rank/memory/long_copies.hpp"
 
+#include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
 #include <algorithm>
-
-#include "base/poison.hpp"
 
 namespace orrery::rank {
 
@@ -22,20 +21,20 @@ std::byte* LongCopies::take(std::size_t length) {
     touched_bytes_ = end;
   }
   ++copies_;
-  unpoison(&bytes_[*start], length);
+  ASAN_UNPOISON_MEMORY_REGION(&bytes_[*start], length);
   return &bytes_[*start];
 }
 
 void LongCopies::give_back(ByteSpan copy) {
   const auto start = static_cast<std::uint64_t>(copy.data() - bytes_.data());
-  poison(copy.data(), copy.size());
+  ASAN_POISON_MEMORY_REGION(copy.data(), copy.size());
   ranges_->give_back({start, start + round_up(copy.size(), page_bytes)});
   --copies_;
 }
 
 void LongCopies::release_if_unused() {
   if (!ranges_ || copies_ > 0) return;
-  unpoison(bytes_.data(), std::exchange(touched_bytes_, 0));
+  ASAN_UNPOISON_MEMORY_REGION(bytes_.data(), std::exchange(touched_bytes_, 0));
   const Mapping released(std::exchange(bytes_, {}));
   ranges_.reset();
 }
