@@ -1,4 +1,6 @@
-#include "mpi/hook/addresses.hpp"
+// Open MPI's TCP transport can be told an interface, but not which of its addresses to use. It
+// sends from the first, which may lead nowhere.
+#include "mpi/hook/repairs.hpp"
 
 #include "mpi/open_mpi.hpp"
 

@@ -1,4 +1,5 @@
-#include "mpi/hook/arrivals.hpp"
+// Corrects how `ob1` takes in messages, and how it learns of the peers that they come from.
+#include "mpi/hook/repairs.hpp"
 
 #include "mpi/open_mpi.hpp"
 

@@ -1,10 +1,9 @@
-#include "mpi/hook/communicators.hpp"
+// Corrects how Open MPI makes communicators, and frees an intercommunicator.
+#include "mpi/hook/repairs.hpp"
 
 #include <tuple>
 
 #include "mpi/coll/module.hpp"
-#include "mpi/hook/duplication.hpp"
-#include "mpi/hook/numbering.hpp"
 #include "mpi/interposition.hpp"
 #include "mpi/numbers.hpp"
 

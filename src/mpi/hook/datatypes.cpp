@@ -1,4 +1,6 @@
-#include "mpi/hook/datatypes.hpp"
+// Corrects how Open MPI builds derived datatypes. Every constructor, in every language, adds its
+// parts through one function, so a datatype is right for messages, windows, files and MPI_Pack.
+#include "mpi/hook/repairs.hpp"
 
 #include <cstddef>
 #include <cstdint>

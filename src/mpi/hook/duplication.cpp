@@ -1,4 +1,8 @@
-#include "mpi/hook/duplication.hpp"
+// MPI_Comm_idup, in place of Open MPI's. That starts nonblocking collectives on the parent from the
+// progress loop, so at a different point of each rank's sequence, where they mix with the
+// program's. This one reserves its tags during the call, and waits for no other making of a
+// communicator.
+#include "mpi/hook/repairs.hpp"
 
 // These need the configuration that the header above has brought in.
 #include <ompi/dpm/dpm.h>

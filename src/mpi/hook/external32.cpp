@@ -1,4 +1,6 @@
-#include "mpi/hook/external32.hpp"
+// Corrects how floating-point numbers of 16 bytes are converted to and from "external32", where
+// they are big-endian IEEE binary128. Open MPI garbles all of them.
+#include "mpi/hook/repairs.hpp"
 
 #include "mpi/open_mpi.hpp"
 

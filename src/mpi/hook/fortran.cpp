@@ -1,7 +1,9 @@
+// Mends Open MPI's bindings for Fortran, whenever the program loads them.
+//
 // The bindings are neither loaded nor kept loaded from here. They know MPI_IN_PLACE and its like by
 // addresses that are settled when they are loaded, and those must be the ones of the code that
 // loads them. So code that comes after MPI_Init is noticed when a handle is next converted.
-#include "mpi/hook/fortran.hpp"
+#include "mpi/hook/repairs.hpp"
 
 #include <dlfcn.h>
 #include <link.h>

@@ -1,4 +1,7 @@
-#include "mpi/hook/numbering.hpp"
+// The search for a new communicator's number, in place of Open MPI's. That lets only one making at
+// a time look, which takes its turn before the other members have come. So the threads of two ranks
+// can wait for each other. This search takes no turn.
+#include "mpi/hook/repairs.hpp"
 
 #include <algorithm>
 #include <array>

@@ -1,4 +1,6 @@
-#include "mpi/hook/ob1.hpp"
+// Corrects `ob1`, the messaging component that Open MPI uses on its own transports. Its headers
+// are not installed, but its requests begin with the structures that all such components share.
+#include "mpi/hook/repairs.hpp"
 
 #include "mpi/open_mpi.hpp"
 
@@ -12,8 +14,6 @@
 #include <shared_mutex>
 #include <string_view>
 
-#include "mpi/hook/arrivals.hpp"
-#include "mpi/hook/communicators.hpp"
 #include "mpi/interposition.hpp"
 
 namespace orrery::mpi::hook {

@@ -1,4 +1,5 @@
-#include "mpi/hook/parameters.hpp"
+// Sets Open MPI's parameters in a rank that `orrery run` has not started.
+#include "mpi/hook/repairs.hpp"
 
 #include <cstdlib>
 #include <span>

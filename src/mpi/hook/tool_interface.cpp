@@ -1,4 +1,6 @@
-#include "mpi/hook/tool_interface.hpp"
+// Open MPI 4 crashes in an MPI_T_finalize that follows MPI_Finalize, though MPI allows that order.
+// It closes components which MPI_Finalize has already unloaded.
+#include "mpi/hook/repairs.hpp"
 
 #include "base/loaded_library.hpp"
 #include "mpi/open_mpi.hpp"

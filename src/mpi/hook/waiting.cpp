@@ -1,4 +1,5 @@
-#include "mpi/hook/waiting.hpp"
+// Keeps a thread that wakes in MPI_Wait from spinning against the thread that has woken it.
+#include "mpi/hook/repairs.hpp"
 
 #include "mpi/open_mpi.hpp"
 

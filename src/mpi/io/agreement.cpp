@@ -1,4 +1,5 @@
-#include "mpi/io/agreement.hpp"
+// Steps of a collective call on a file that may fail at only some members.
+#include "mpi/io/take_over.hpp"
 
 #include <array>
 #include <utility>

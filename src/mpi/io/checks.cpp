@@ -5,8 +5,8 @@
 
 #include "base/lasting.hpp"
 #include "mpi/coll/supervisor.hpp"
-#include "mpi/io/data_access.hpp"
 #include "mpi/io/ompio.hpp"
+#include "mpi/io/take_over.hpp"
 #include "mpi/pml/fortran_waits.hpp"
 #include "mpi/sharedfp/shared_pointer.hpp"
 

@@ -1,4 +1,6 @@
-#include "mpi/io/closing.hpp"
+// Closes a file whether or not a member is lost. Open MPI gives up if its barrier fails, and leaves
+// the descriptor, the side file, and a file that was to be deleted.
+#include "mpi/io/take_over.hpp"
 
 #include <sys/stat.h>
 #include <unistd.h>

@@ -5,13 +5,7 @@
 // This needs the configuration that the header above has brought in.
 #include <ompi/mca/io/base/base.h>
 
-#include "mpi/io/closing.hpp"
-#include "mpi/io/data_access.hpp"
-#include "mpi/io/displacement.hpp"
-#include "mpi/io/failed_views.hpp"
-#include "mpi/io/repairs.hpp"
-#include "mpi/io/representation.hpp"
-#include "mpi/io/requests.hpp"
+#include "mpi/io/take_over.hpp"
 #include "mpi/version.hpp"
 
 namespace orrery::mpi::io {

@@ -1,4 +1,8 @@
-#include "mpi/io/data_access.hpp"
+// What surrounds each read and write of a file's data, on both paths: its lock, and its outcome.
+//
+// Open MPI takes no lock for atomic mode, and the one that it takes on NFS waits for ever for a
+// lost rank. It also ignores the failure of a read or a write, so that error goes past it.
+#include "mpi/io/take_over.hpp"
 
 #include <algorithm>
 

@@ -1,6 +1,9 @@
-#include "mpi/io/displacement.hpp"
+// MPI_DISPLACEMENT_CURRENT, on both paths.
+//
+// Open MPI takes the shared pointer for that displacement, though the pointer counts from the
+// present view's start and leaves out its holes. It also looks before every member has moved it.
+#include "mpi/io/take_over.hpp"
 
-#include "mpi/io/agreement.hpp"
 #include "mpi/io/ompio.hpp"
 
 namespace orrery::mpi::io {

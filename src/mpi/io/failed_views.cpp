@@ -1,4 +1,6 @@
-#include "mpi/io/failed_views.hpp"
+// An MPI_File_set_view that fails leaves the view and the position as they were. Open MPI replaces
+// both before it has checked the types or heard from the other members.
+#include "mpi/io/take_over.hpp"
 
 #include <algorithm>
 #include <cstdlib>

@@ -11,7 +11,7 @@ extern "C" {
 #include <optional>
 
 #include "base/lasting.hpp"
-#include "mpi/io/agreement.hpp"
+#include "mpi/io/take_over.hpp"
 
 namespace orrery::mpi::io {
 namespace {

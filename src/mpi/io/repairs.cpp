@@ -1,11 +1,9 @@
-#include "mpi/io/repairs.hpp"
+// Calls on a file that Open MPI gets wrong, on both paths.
+#include "mpi/io/take_over.hpp"
 
 #include <fcntl.h>
 
-#include "mpi/io/agreement.hpp"
 #include "mpi/io/ompio.hpp"
-#include "mpi/io/representation.hpp"
-#include "mpi/io/view.hpp"
 
 namespace orrery::mpi::io {
 namespace {

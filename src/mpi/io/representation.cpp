@@ -1,4 +1,6 @@
-#include "mpi/io/representation.hpp"
+// Open MPI converts the data of a file in external32, but measures its views, pointers and counts
+// by the sizes that types have in memory.
+#include "mpi/io/take_over.hpp"
 
 #include <optional>
 #include <utility>

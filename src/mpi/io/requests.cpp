@@ -1,4 +1,8 @@
-#include "mpi/io/requests.hpp"
+// The nonblocking and split calls on a file, on both paths. They do their work before they return.
+//
+// Open MPI's own never end if they are cut short. It also keeps the requests of all files in one
+// list, which no mutex guards, and refuses MPI_File_sync unless that is empty.
+#include "mpi/io/take_over.hpp"
 
 #include <utility>
 

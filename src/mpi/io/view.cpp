@@ -1,4 +1,4 @@
-#include "mpi/io/view.hpp"
+#include "mpi/io/take_over.hpp"
 
 #include <algorithm>
 #include <span>

@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "mpi/exports.hpp"
-#include "mpi/hook/numbering.hpp"
+#include "mpi/hook/repairs.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/pml/redirection.hpp"
 

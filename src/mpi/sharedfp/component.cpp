@@ -7,11 +7,8 @@
 #include <numeric>
 #include <vector>
 
-#include "mpi/io/agreement.hpp"
-#include "mpi/io/data_access.hpp"
 #include "mpi/io/ompio.hpp"
-#include "mpi/io/representation.hpp"
-#include "mpi/io/view.hpp"
+#include "mpi/io/take_over.hpp"
 #include "mpi/sharedfp/shared_pointer.hpp"
 #include "mpi/version.hpp"
 
