@@ -144,7 +144,7 @@ std::span<const SettingDescription> setting_descriptions() {
       choice("even_out", &Settings::even_out, {"off", "on"},
              "whether a rank that falls behind on its core changes cores with one that is ahead"),
       choice("host_congestion_control", &Settings::host_congestion_control, {"off", "on"},
-             "whether TCP keeps the host's congestion control, instead of cubic or reno"),
+             "whether TCP keeps the host's congestion control, instead of Orrery's choice"),
       choice("allow_stopped", &Settings::allow_stopped, {"off", "on"},
              "whether a stopped rank, as in a debugger, counts as alive"),
       optional_text("metrics", &Settings::metrics, check_host_and_port,

@@ -35,8 +35,8 @@ struct Settings {
   bool give_way = true;
   /// `always` is for tests, and only slows a light load. See journal/offloading-the-engine.md.
   Offloading offload = Offloading::automatic;
-  /// Leaves TCP to the site's congestion control. No gain was measured, though a lossy path may
-  /// have one. It is off since BBR's timers cost the copy workers 97 ms a step instead of 40. Turn
+  /// Leaves TCP to the site's congestion control. No gain was measured, as a lossy path gets BBR
+  /// anyway. It is off since BBR's timers cost the copy workers 97 ms a step instead of 40. Turn
   /// it on where the site demands its own, or to compare with programs that use it. See
   /// journal/sharing-cores-with-ranks.md.
   bool host_congestion_control = false;

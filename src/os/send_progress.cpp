@@ -11,6 +11,8 @@
 #include <optional>
 #include <utility>
 
+#include "os/socket.hpp"
+
 namespace orrery::os {
 namespace {
 
@@ -19,6 +21,8 @@ constexpr int small_packet_bytes = 1200;
 /// TCP_SYN_SENT and TCP_CLOSE, which only the C library's header names.
 constexpr int dialling_state = 2;
 constexpr int closed_state = 7;
+/// A path counts as sound again after so many samples without a loss.
+constexpr int samples_to_recover = 20;
 
 std::optional<tcp_info> info_of(const Descriptor& socket) {
   tcp_info info{};
@@ -43,6 +47,10 @@ Flow Flow::of(const Descriptor& socket) {
           .waits_for_room = info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < 2 &&
                             (info.tcpi_unacked == 0 || info.tcpi_snd_wnd == 0),
           .is_unheard = info.tcpi_state == dialling_state || info.tcpi_retransmits > 0,
+          .is_cramped = info.tcpi_notsent_bytes > 0 && 2 * info.tcpi_unacked > info.tcpi_snd_cwnd &&
+                        info.tcpi_snd_cwnd >= info.tcpi_snd_ssthresh &&
+                        info.tcpi_rtt < 2 * std::uint64_t{info.tcpi_min_rtt},
+          .repeated_packets = info.tcpi_total_retrans,
           .round_trip = info.tcpi_rtt * 1us,
           .bytes_per_second = info.tcpi_delivery_rate};
 }
@@ -51,6 +59,16 @@ Duration StuckTimer::sample(const Flow& flow, Duration elapsed) {
   const bool moved = std::exchange(delivered_, flow.delivered) != flow.delivered;
   stuck_for_ = moved || !flow.has_undelivered || flow.waits_for_room ? 0ns : stuck_for_ + elapsed;
   return std::max(stuck_for_ - std::min<Duration>(4 * flow.round_trip, 2s), Duration{});
+}
+
+void LossWatch::sample(const Descriptor& socket, const Flow& flow) {
+  const bool has_lost = std::exchange(repeated_packets_, flow.repeated_packets) != flow.repeated_packets;
+  if (has_lost && (flow.is_cramped || is_lossy())) {
+    if (!is_lossy()) choose_congestion_control(socket, Path::lossy);
+    samples_left_ = samples_to_recover;
+  } else if (is_lossy() && --samples_left_ == 0) {
+    choose_congestion_control(socket, Path::sound);
+  }
 }
 
 void SendProgress::add(const Descriptor& socket) {

@@ -19,6 +19,9 @@ struct Flow {
   bool waits_for_room = false;
   /// The dial, or a packet that has had to be repeated, is unanswered.
   bool is_unheard = false;
+  /// Bytes wait for a congestion window that losses keep small, while the path has no queue.
+  bool is_cramped = false;
+  std::uint32_t repeated_packets = 0;
   Duration round_trip{};
   std::uint64_t bytes_per_second = 0;  ///< Of the latest delivery that the kernel has timed.
 };
@@ -34,6 +37,19 @@ class StuckTimer {
  private:
   std::uint64_t delivered_ = 0;
   Duration stuck_for_{};
+};
+
+/// Has a connection ignore losses for as long as they come from no queue. Cubic and reno take each
+/// for congestion, so one in 1,000 holds them to 200 Mbit/s over a round trip of 2 ms.
+class LossWatch {
+ public:
+  /// For each tick in which the connection has had much to send.
+  void sample(const Descriptor& socket, const Flow& flow);
+  [[nodiscard]] bool is_lossy() const { return samples_left_ > 0; }
+
+ private:
+  std::uint32_t repeated_packets_ = 0;
+  int samples_left_ = 0;
 };
 
 /// Adds up the state of connections that carry the same kind of traffic to one machine.

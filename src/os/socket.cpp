@@ -46,23 +46,16 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
   ::setsockopt(socket.get(), level, option, &value, sizeof(value));
 }
 
-/// Receivers pace the bulk themselves. Where BBR is the default, its pacing would only add timers,
-/// and its pauses to measure the path would hold a transfer up for 200 ms. So would the loss of a
-/// lone segment, which is what a control stream mostly sends, with the usual retransmission timer.
-///
 /// This must come before the connection opens, and a listener passes it on to those it accepts. A
 /// connection that has begun under BBR keeps its pacing timers, whatever it is switched to.
-void tune(const Descriptor& socket) {
+///
+/// With the usual retransmission timer, the loss of a lone segment would cost 200 ms. But TCP also
+/// halves its window for each such time that a connection rests, as a lane does between slices.
+void tune(const Descriptor& socket, Traffic traffic) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(socket, IPPROTO_TCP, least_retransmission_option, least_retransmission_time / 1us);
-  static const bool keeps_the_hosts =
-      Settings::from_environment().value_or(Settings{}).host_congestion_control;
-  if (keeps_the_hosts) return;
-  for (const std::string_view control : {"cubic", "reno"}) {
-    const auto length = static_cast<socklen_t>(control.size());
-    if (::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, control.data(), length) == 0)
-      return;
-  }
+  if (traffic == Traffic::messages)
+    set_option(socket, IPPROTO_TCP, least_retransmission_option, least_retransmission_time / 1us);
+  choose_congestion_control(socket, Path::sound);
 }
 
 Outcome<Descriptor> bind_at(const wire::NetworkAddress& address, int type) {
@@ -202,7 +195,7 @@ Outcome<wire::NetworkAddress> remote_address(const Descriptor& socket) {
 
 Outcome<Descriptor> listen_at(const wire::NetworkAddress& address) {
   auto socket = bind_at(address, SOCK_STREAM);
-  if (socket) tune(*socket);
+  if (socket) tune(*socket, Traffic::messages);
   if (socket && ::listen(socket->get(), SOMAXCONN) != 0) return system_failure("listen");
   return socket;
 }
@@ -257,10 +250,10 @@ Outcome<Descriptor> dial(const wire::NetworkAddress& address) {
   return dial_from({}, address);
 }
 
-Outcome<Descriptor> dial_from(wire::NetworkAddress from, const wire::NetworkAddress& address) {
+Outcome<Descriptor> dial_from(wire::NetworkAddress from, const wire::NetworkAddress& address, Traffic traffic) {
   const SocketAddress kernel(address);
   Descriptor socket(::socket(kernel.family(), SOCK_STREAM | socket_flags, 0));
-  if (socket) tune(socket);
+  if (socket) tune(socket, traffic);
   if (socket && from.host != wire::NetworkAddress{}.host && is_ipv4(from) == is_ipv4(address) &&
       is_loopback(from) == is_loopback(address)) {
     from.port = 0;
@@ -293,11 +286,31 @@ Descriptor accept_from(const Descriptor& listener) {
   return Descriptor(::accept4(listener.get(), nullptr, nullptr, socket_flags));
 }
 
+/// Receivers pace the bulk themselves. On a sound path, BBR's pacing would only add timers, and its
+/// pauses to measure the path would hold a transfer up for 200 ms. Only reno is open to every user.
+void choose_congestion_control(const Descriptor& socket, Path path) {
+  static const bool keeps_the_hosts =
+      Settings::from_environment().value_or(Settings{}).host_congestion_control;
+  const auto choose = [&](std::string_view name) {
+    return ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+  };
+  if (keeps_the_hosts) return;
+  if (path == Path::lossy) {
+    choose("bbr");
+  } else if (!choose("cubic")) {
+    choose("reno");
+  }
+}
+
+void set_low_water_mark(const Descriptor& socket, std::size_t bytes) {
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes));
+}
+
 /// SO_RCVBUF is capped low, and would end the kernel's own tuning. Making room for a low-water mark
 /// has neither fault, and the room outlasts the mark.
 void widen_receive_window(const Descriptor& socket) {
-  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, first_receive_window);
-  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+  set_low_water_mark(socket, first_receive_window);
+  set_low_water_mark(socket, 1);
 }
 
 std::size_t segment_size(const Descriptor& socket) {

@@ -57,15 +57,25 @@ Descriptor open_siding(const Descriptor& datagrams, std::uint32_t mark);
 /// A datagram socket at any free port of the same host. Empty if the system refuses.
 Descriptor open_beside(const Descriptor& datagrams);
 
+/// What the dialler is going to send.
+enum class Traffic : std::uint8_t { messages, slices };
+
 /// The connection may still be under way. Its failure then shows in the first read or write.
 Outcome<Descriptor> dial(const wire::NetworkAddress& address);
 /// The same from that host, unless it is a wildcard, or of another family or scope. Where routes go
 /// by the source, only this takes the way of the datagrams from there.
-Outcome<Descriptor> dial_from(wire::NetworkAddress from, const wire::NetworkAddress& address);
+Outcome<Descriptor> dial_from(wire::NetworkAddress from, const wire::NetworkAddress& address, Traffic traffic = Traffic::messages);
 /// Whether the host says in time that nothing listens there. Silence proves nothing.
 bool is_refused(const wire::NetworkAddress& address, Instant deadline);
 /// Empty if nobody is waiting.
 Descriptor accept_from(const Descriptor& listener);
+
+enum class Path : std::uint8_t { sound, lossy };
+/// It does nothing if the settings, or the host, allow no better one.
+void choose_congestion_control(const Descriptor& socket, Path path);
+
+/// The socket polls as readable only with so many bytes, unless it is full or has ended.
+void set_low_water_mark(const Descriptor& socket, std::size_t bytes);
 
 /// Spares a new connection the several round trips in which the kernel would grow its receive
 /// buffer. That is only a limit, and takes no memory until bytes wait unread.

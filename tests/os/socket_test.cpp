@@ -42,6 +42,50 @@ TEST_F(Socket, BothEndsResendALostSegmentWithinTheDeadlinesAllowance) {
   EXPECT_LT(least_retransmission_time(far).value(), 25ms);
 }
 
+TEST(Lane, KeepsTheUsualTimerSoThatItsWindowOutlastsARest) {
+  const AgentSockets listener = resolve("127.0.0.1").and_then(open_agent_sockets).value();
+  const Descriptor lane = dial_from({}, listener.address, Traffic::slices).value();
+  const Descriptor plain(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  EXPECT_EQ(least_retransmission_time(lane), least_retransmission_time(plain));
+}
+
+std::string congestion_control(const Descriptor& socket) {
+  std::array<char, 16> name{};
+  socklen_t length = name.size() - 1;
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &length);
+  return name.data();
+}
+
+TEST_F(Socket, OnlyLossesWithoutAQueueMakeAPathLossyAndOnlyForAWhile) {
+  const std::string usual = congestion_control(near);
+  const bool has_bbr = ::setsockopt(far.get(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) == 0;
+  LossWatch watch;
+  watch.sample(near, {.is_cramped = true});
+  watch.sample(near, {.repeated_packets = 1});
+  watch.sample(near, {.is_cramped = true, .repeated_packets = 1});
+  EXPECT_FALSE(watch.is_lossy());
+  EXPECT_EQ(congestion_control(near), usual);
+
+  watch.sample(near, {.is_cramped = true, .repeated_packets = 2});
+  for (std::uint32_t count = 3; count <= 100; ++count)
+    watch.sample(near, {.repeated_packets = count});
+  EXPECT_TRUE(watch.is_lossy());
+  EXPECT_EQ(congestion_control(near), has_bbr ? "bbr" : usual);
+
+  for (int count = 0; count < 100; ++count) watch.sample(near, {.repeated_packets = 100});
+  EXPECT_FALSE(watch.is_lossy());
+  EXPECT_EQ(congestion_control(near), usual);
+}
+
+TEST_F(Socket, ALowWaterMarkHoldsBackBytesButNotTheEnd) {
+  set_low_water_mark(far, 100);
+  const std::array<std::byte, 99> bytes{};
+  ASSERT_EQ(send_some(near, bytes), bytes.size());
+  EXPECT_FALSE(await(far, POLLIN, Clock::now() + 20ms));
+  near = {};
+  EXPECT_TRUE(await(far, POLLIN, Clock::now() + 1min));
+}
+
 /// Has the socket drop the segments that are longer than a few hundred bytes.
 void drop_long_segments(const Descriptor& socket) {
   std::array<sock_filter, 4> steps{{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),

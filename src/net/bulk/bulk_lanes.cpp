@@ -56,8 +56,11 @@ std::optional<std::uint64_t> BulkLanes::add_lane(wire::MachineId machine,
   std::vector<std::shared_ptr<SourceLane>>& lanes = by_machine_[machine].outgoing;
   const bool fast = cores_.has_many_to_borrow() || (cores_.layout() != wire::CoreLayout::unknown &&
                                                     job.memory.length >= fast_slice_bytes);
+  // A loss slows only its own lane.
+  const bool lossy = std::ranges::any_of(by_machine_[machine].losses,
+                                         [](const auto& entry) { return entry.second.is_lossy(); });
   const std::size_t useful =
-      fast ? most_lanes : std::clamp<std::size_t>(job.lanes_due, least_lanes, most_lanes);
+      fast || lossy ? most_lanes : std::clamp<std::size_t>(job.lanes_due, least_lanes, most_lanes);
   if (lanes.size() >= useful + std::ranges::count_if(lanes, &SourceLane::is_stuck))
     return std::nullopt;
   // An idle eventfd is always writable, which lets a copy take its turns like any socket.
@@ -188,6 +191,7 @@ Duration BulkLanes::time_stuck_lanes(wire::MachineId machine, Duration elapsed) 
     const bool has_backlog = lane->backlog_bytes() > 0;
     const os::Flow flow = os::Flow::of(lane->file());
     longest = std::max(longest, timer->second.sample(flow, elapsed));
+    lanes.losses[lane->number()].sample(lane->file(), flow);
     if (!has_backlog && !flow.has_undelivered) lanes.timers.erase(timer);
   }
   return longest;

@@ -76,6 +76,7 @@ class BulkLanes {
     std::vector<std::shared_ptr<Lane>> incoming;
     /// By number, for the outgoing lanes that may have bytes to deliver.
     std::map<std::uint64_t, os::StuckTimer> timers;
+    std::map<std::uint64_t, os::LossWatch> losses;  ///< By number.
     Instant used_at = Clock::now();
   };
 

@@ -168,7 +168,9 @@ void CopyWorkers::assign(std::unique_lock<AdaptiveMutex> lock, const Worker* awa
       retry_at = std::min(retry_at, next->substitute_due_at);
       break;
     }
-    if (!next->has_substitute && !cores_.is_idle(next->core) && has_enough_at_work(now)) {
+    const bool delays_rank = !next->has_substitute && !cores_.is_idle(next->core);
+    board_.turns_delay_ranks.store(delays_rank, std::memory_order_relaxed);
+    if (delays_rank && has_enough_at_work(now)) {
       retry_at = std::min(retry_at, now + late_after);
       break;
     }

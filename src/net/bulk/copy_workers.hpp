@@ -56,7 +56,7 @@ class CopyWorkers {
   };
 
   /// The board's poller reports each ready lane once, until that lane asks for another turn.
-  CopyWorkers(ipc::Cores& cores, const LaneBoard& board, Work work)
+  CopyWorkers(ipc::Cores& cores, LaneBoard& board, Work work)
       : cores_(cores), board_(board), work_(std::move(work)) {}
   ~CopyWorkers();
 
@@ -116,7 +116,7 @@ class CopyWorkers {
   Worker* cheapest_free(const Worker* awake, Instant now);
 
   ipc::Cores& cores_;
-  const LaneBoard& board_;
+  LaneBoard& board_;
   const Work work_;
   std::atomic<bool> has_backlog_ = false;
   /// If a lane waits though a worker is free: when that is to be decided again.

@@ -114,6 +114,8 @@ class LaneBoard {
   /// After a long pause, no lane moves until the control thread has ended the expired links.
   std::atomic<Instant> licensed_until = Instant::max();
   std::atomic<std::uint64_t> staged_bytes = 0;
+  /// Whether the latest turn was given to a core on which a rank computes.
+  std::atomic<bool> turns_delay_ranks = false;
 
  private:
   AdaptiveMutex mutex_;
@@ -166,6 +168,8 @@ class Lane {
     board_.poller.watch(file_, events | EPOLLONESHOT, {os::Source::lane, number_});
   }
 
+  /// Whether fewer turns are worth a later end. An emulated port would begin to count only then.
+  [[nodiscard]] bool saves_turns() const { return !throttle_ && board_.turns_delay_ranks; }
   /// Returns when an emulated port will have carried the bytes that this step has moved.
   Instant book(std::size_t bytes) {
     booked_bytes_ += bytes;

@@ -129,6 +129,17 @@ Lane::Step ReceivingLane::step(ByteSpan scratch) {
   return slice_.trailer_read < sizeof(slice_.trailer) ? step : finish();
 }
 
+/// A link brings a slice packet by packet, and each turn costs wake-ups of a worker and a courier.
+/// So while ranks compute, the next is taken only for a pipeful, or for all that is left.
+void ReceivingLane::end_turn() {
+  const std::size_t missing =
+      slice_.length() - slice_.body_read + sizeof(slice_.trailer) - slice_.trailer_read;
+  const bool gathers = slice_.header_read == sizeof(slice_.header) && saves_turns();
+  const std::size_t mark = gathers ? std::min(missing, ipc::CourierLine::pipe_bytes) : 1;
+  if (std::exchange(low_water_mark_, mark) != mark) os::set_low_water_mark(file_, mark);
+  request_turn(EPOLLIN);
+}
+
 Lane::Step ReceivingLane::read_header() {
   const auto count =
       os::receive_some(file_, writable_bytes_of(slice_.header).subspan(slice_.header_read));
@@ -158,12 +169,13 @@ std::optional<Lane::Step> ReceivingLane::hand_to_courier(std::size_t most) {
       target->direct != nullptr) {
     return std::nullopt;
   }
-  const auto moved =
+  auto moved =
       target->couriers->receive(file_, target->job.memory.part(slice_.body_read, length),
                                 slice_.sum ? &*slice_.sum : nullptr);
   if (!moved) return std::nullopt;
   slice_.body_read += moved->count.value_or(0);
   slice_.placed = moved->placed;
+  moved->exhausted |= moved->count < length && saves_turns();
   return book(*moved);
 }
 

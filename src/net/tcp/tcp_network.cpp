@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t read_bytes = 128 * kibibyte;
 /// What a connection keeps of its buffer for the start of a record.
 constexpr std::size_t idle_buffer_bytes = 32 * kibibyte;
+/// A control stream that carries less in a tick is not held back by its congestion window.
+constexpr std::uint64_t busy_bytes = 128 * kibibyte;
 /// For so many ticks of a shortage of descriptors, closing one machine's idle lanes may end it.
 constexpr int ticks_to_close_idle_lanes = 2;
 /// From the last shortage. Each new try that fails costs all transfers a few ticks.
@@ -69,6 +71,8 @@ void TcpNetwork::tick(Instant now) {
   // Trimming after each read would have a burst allocate, and fault in, a buffer for every payload.
   for (Control& control : controls_) {
     if (control.checks) control.checks->reader.trim(idle_buffer_bytes);
+    if (std::exchange(control.sent_since_tick, 0) >= busy_bytes)
+      control.losses.sample(control.socket, os::Flow::of(control.socket));
   }
 }
 
@@ -157,6 +161,7 @@ std::size_t TcpNetwork::transmit(wire::MachineId machine, ByteView bytes) {
   if (control.awaits_room) return 0;
   // A broken connection is found out by reading, which keeps this from calling the engine.
   const std::size_t sent = control.send(bytes);
+  control.sent_since_tick += sent;
   if (sent < bytes.size() || control.backed_up()) {
     control.awaits_room = true;
     poller_.watch(control.socket, EPOLLIN | EPOLLOUT, {os::Source::control, machine.value});

@@ -129,6 +129,8 @@ class TcpNetwork : public Backend {
     Descriptor socket;
     std::unique_ptr<Checks> checks;  ///< Null unless the connection has checksums.
     bool awaits_room = false;
+    std::uint64_t sent_since_tick = 0;
+    os::LossWatch losses;
   };
 
   [[nodiscard]] bool has_results() const {
