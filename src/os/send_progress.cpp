@@ -62,7 +62,8 @@ Duration StuckTimer::sample(const Flow& flow, Duration elapsed) {
 }
 
 void LossWatch::sample(const Descriptor& socket, const Flow& flow) {
-  const bool has_lost = std::exchange(repeated_packets_, flow.repeated_packets) != flow.repeated_packets;
+  const bool has_lost =
+      std::exchange(repeated_packets_, flow.repeated_packets) != flow.repeated_packets;
   if (has_lost && (flow.is_cramped || is_lossy())) {
     if (!is_lossy()) choose_congestion_control(socket, Path::lossy);
     samples_left_ = samples_to_recover;

@@ -250,7 +250,8 @@ Outcome<Descriptor> dial(const wire::NetworkAddress& address) {
   return dial_from({}, address);
 }
 
-Outcome<Descriptor> dial_from(wire::NetworkAddress from, const wire::NetworkAddress& address, Traffic traffic) {
+Outcome<Descriptor> dial_from(wire::NetworkAddress from, const wire::NetworkAddress& address,
+                              Traffic traffic) {
   const SocketAddress kernel(address);
   Descriptor socket(::socket(kernel.family(), SOCK_STREAM | socket_flags, 0));
   if (socket) tune(socket, traffic);

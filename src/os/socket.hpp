@@ -64,7 +64,8 @@ enum class Traffic : std::uint8_t { messages, slices };
 Outcome<Descriptor> dial(const wire::NetworkAddress& address);
 /// The same from that host, unless it is a wildcard, or of another family or scope. Where routes go
 /// by the source, only this takes the way of the datagrams from there.
-Outcome<Descriptor> dial_from(wire::NetworkAddress from, const wire::NetworkAddress& address, Traffic traffic = Traffic::messages);
+Outcome<Descriptor> dial_from(wire::NetworkAddress from, const wire::NetworkAddress& address,
+                              Traffic traffic = Traffic::messages);
 /// Whether the host says in time that nothing listens there. Silence proves nothing.
 bool is_refused(const wire::NetworkAddress& address, Instant deadline);
 /// Empty if nobody is waiting.

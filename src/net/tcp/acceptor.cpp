@@ -31,7 +31,8 @@ Acceptor::Acceptor(const Secret& secret, Incarnation self, Descriptor listener,
 
 bool Acceptor::dial(const wire::NetworkAddress& address, const wire::Greeting& greeting,
                     Errand errand) {
-  auto socket = os::dial_from(address_, address, errand.lane ? os::Traffic::slices : os::Traffic::messages);
+  auto socket =
+      os::dial_from(address_, address, errand.lane ? os::Traffic::slices : os::Traffic::messages);
   if (!socket) return false;
   Greeter greeter{std::move(*socket), os::Handshake::as_dialler(secret_, greeting), errand};
   if (errand.insists) greeter.insists_on = address;

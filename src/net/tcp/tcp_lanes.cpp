@@ -169,9 +169,8 @@ std::optional<Lane::Step> ReceivingLane::hand_to_courier(std::size_t most) {
       target->direct != nullptr) {
     return std::nullopt;
   }
-  auto moved =
-      target->couriers->receive(file_, target->job.memory.part(slice_.body_read, length),
-                                slice_.sum ? &*slice_.sum : nullptr);
+  auto moved = target->couriers->receive(file_, target->job.memory.part(slice_.body_read, length),
+                                         slice_.sum ? &*slice_.sum : nullptr);
   if (!moved) return std::nullopt;
   slice_.body_read += moved->count.value_or(0);
   slice_.placed = moved->placed;
