@@ -13,6 +13,7 @@
 #   make compare   run Orrery beside Open MPI and MPICH (ARGS=--help lists the options)
 #   make programs  run OpenFOAM, GROMACS, Quantum ESPRESSO and LAMMPS over Orrery and on Open MPI
 #   make faults    check the promises under about 800 faults, as root (PLAN=short, ARGS=--help)
+#   make verbs     test --network verbs on Soft-RoCE, in an emulated guest (ARGS=--help)
 #   make promises  the independent check of the promises, as root (ARGS=--help)
 #   make format    rewrite the sources in the project's format
 #   make lint      run the linters (FILES=src/core narrows clang-tidy to the paths that match)
@@ -36,6 +37,7 @@ SANITIZED_CASES ?= ^(collectives|matching|memory|leaving)/.*(crash|free|drop|can
 # Those that `make test` also runs on Open MPI 5.
 MPI_5_CASES ?= ^mpi-files/|^mpi/.*(stride|reduc|first-window-hangs|bsend|external32|wait|testall|sendrecv|count-of-0|cart|split|idup|persistent|refused|traps)
 WITH_MPI_5 = tools/with-open-mpi-5.sh
+IN_GUEST = tests/verbs/guest.sh build/release 1800 /usr/bin/python3 tests/verbs/inside.py build/release
 OR_SKIPPED = || [ $$? = 77 ]
 
 SOURCES = $(shell find $(wildcard include src tests bench examples) -name '*.[ch]' -o -name '*.[ch]pp')
@@ -52,7 +54,7 @@ test: export CCACHE_SLOPPINESS = pch_defines,time_macros
 MAKEFLAGS += --no-print-directory
 
 .PHONY: all product demo install deb gate test build-cases cases fuzz compare programs faults promises
-.PHONY: sanitized-cases open-mpi-5 open-mpi-5-build open-mpi-5-tests open-mpi-5-cases
+.PHONY: verbs check-verbs sanitized-cases open-mpi-5 open-mpi-5-build open-mpi-5-tests open-mpi-5-cases
 .PHONY: format check-format check-layers check-lists check-faults lint packages clean
 
 all: build-release
@@ -81,6 +83,7 @@ test: packages
 	  $(if $(filter release,$(PRESETS)),build-cases open-mpi-5-build) JOBS=$(HALF_THE_JOBS) HALF_THE_JOBS=$(HALF_THE_JOBS) || $(LAST_WORDS)
 	@$(SIDE_BY_SIDE) $(PRESETS:%=process-tests-%) $(if $(filter release,$(PRESETS)),open-mpi-5-tests) || $(LAST_WORDS)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) check-faults)
+	@$(if $(filter release,$(PRESETS)),$(MAKE) check-verbs)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) cases)
 	@$(if $(filter release,$(PRESETS)),$(MAKE) open-mpi-5-cases)
 	@$(if $(filter address,$(PRESETS)),$(MAKE) sanitized-cases)
@@ -122,6 +125,12 @@ programs: build-release
 
 faults: build-release
 	@/usr/bin/python3 tests/faults/injector $(PLAN) $(ARGS)
+
+verbs: build-release
+	@$(IN_GUEST) $(ARGS)
+
+check-verbs: build-release
+	@$(IN_GUEST) --short $(OR_SKIPPED)
 
 promises: build-release
 	@/usr/bin/python3 tests/promises/sweep.py . build/promises $(ARGS)

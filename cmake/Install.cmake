@@ -36,5 +36,5 @@ file(WRITE ${PROJECT_BINARY_DIR}/debian/triggers "activate-noawait ldconfig\n")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_BINARY_DIR}/debian/triggers)
 # No binary shows these two: the C++ header includes one, and the other is loaded at run time.
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "libexpected-dev, libpmix2")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS openmpi-bin)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "openmpi-bin, librdmacm1, ibverbs-providers")
 include(CPack)

@@ -19,6 +19,7 @@ add_subdirectory(rank)
 add_subdirectory(sim)
 add_subdirectory(team)
 add_subdirectory(tools)
+add_subdirectory(verbs)
 
 orrery_tests(base orrery_base)
 orrery_tests(bootstrap test_commands)

@@ -35,6 +35,11 @@ constexpr std::size_t most_ranks_without_offloads = 8;
 /// An agent that nobody owns stops waiting for its ranks after this.
 constexpr TimeLimit attach_patience = at_least(120s);
 
+void refuse_to_start(const std::string& reason) {
+  std::fprintf(stderr, "orrery-agent: %s\n", reason.c_str());
+  ::_exit(2);
+}
+
 }  // namespace
 
 Agent::Agent(Inheritance inheritance)
@@ -44,9 +49,11 @@ Agent::Agent(Inheritance inheritance)
       owner_socket_(std::move(inheritance.owner)),
       ledger_(std::move(inheritance.ledger)),
       backend_(net::open_backend(
-          {settings_, plan_.secret, inheritance.table->machines[plan_.machine.value],
-           std::move(inheritance.sockets)},
-          poller_)),
+                   {settings_, plan_.secret, inheritance.table->machines[plan_.machine.value],
+                    std::move(inheritance.sockets)},
+                   poller_)
+                   .or_else(refuse_to_start)
+                   .value()),
       engine_(*this, *backend_, settings_, inheritance.table, plan_.machine, now_),
       owner_(owner_socket_, poller_, engine_, now_),
       lenders_(std::move(inheritance.lending_board)),

@@ -1,4 +1,5 @@
-// The networks that an agent can pretend to be on. docs/profiles.md gives each figure's source.
+// The networks that an agent can use, or pretend to be on. docs/profiles.md gives each figure's
+// source.
 #pragma once
 
 #include <array>
@@ -35,15 +36,19 @@ enum class NetworkName : std::uint8_t {
   ethernet_10,
   ethernet_1,
   long_haul,
+  /// A real card moves large transfers with no copy. It is not the default since only Soft-RoCE has
+  /// run it, so choose it once it has beaten TCP on your cluster. See journal/verbs.md.
+  verbs,
 };
 
-inline constexpr std::array<NetworkProfile, 6> network_profiles{{
+inline constexpr std::array<NetworkProfile, 7> network_profiles{{
     {"native"},
     {"infiniband-100", 600ns, 100, 16us, 63us},
     {"ethernet-25", 1150ns, 25, 16us, 63us},
     {"ethernet-10", 25us, 10, 16us, 63us},
     {"ethernet-1", 25us, 1, 16us, 63us},
     {"long-haul", 5ms, 10, 16us, 63us},
+    {"verbs"},
 }};
 
 constexpr const NetworkProfile& profile_of(NetworkName name) {

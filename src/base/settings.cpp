@@ -130,7 +130,7 @@ std::span<const SettingDescription> setting_descriptions() {
       choice("protocol", &Settings::protocol, {"automatic", "eager", "pull", "pipeline"},
              "the protocol that senders propose"),
       choice("network", &Settings::network, network_names(),
-             "the network whose latency, rate and registration cost are emulated"),
+             "TCP, an RDMA card through verbs, or an emulated card's latency, rate and costs"),
       choice("cross_memory", &Settings::cross_memory, {"off", "on"},
              "whether the agent tries process_vm_readv before /proc/PID/mem"),
       choice("couriers", &Settings::couriers, {"off", "on"},

@@ -24,6 +24,11 @@ std::uint64_t read_field(const Descriptor& file, std::string_view label, int bas
   }
 }
 
+Descriptor status_of(const Descriptor& process) {
+  const Descriptor handle = proc::open("/proc/thread-self/fdinfo/{}", process.get());
+  return proc::open("/proc/{}/status", read_field(handle, "\nPid:\t", 10));
+}
+
 /// These queue up, and no later stop discards them, as it would a SIGCONT.
 sigset_t news_signal() {
   sigset_t set;
@@ -61,10 +66,12 @@ Duration take_suspension() {
 }
 
 bool is_suspended(const Descriptor& agent) {
-  const std::uint64_t process =
-      read_field(proc::open("/proc/thread-self/fdinfo/{}", agent.get()), "\nPid:\t", 10);
-  const Descriptor status = proc::open("/proc/{}/status", process);
-  return (read_field(status, "\nShdPnd:\t", 16) >> (suspension_mark - 1) & 1) != 0;
+  return (read_field(status_of(agent), "\nShdPnd:\t", 16) >> (suspension_mark - 1) & 1) != 0;
+}
+
+bool is_exiting(const Descriptor& agent) {
+  const Descriptor status = status_of(agent);
+  return read_field(status, "\nThreads:\t", 10) > 0 && read_field(status, "\nFDSize:\t", 10) == 0;
 }
 
 }  // namespace orrery

@@ -23,6 +23,8 @@ inline void begin_suspension(pid_t agent) {
 
 /// Whether the process with that handle bears the mark. It takes no memory from the heap.
 bool is_suspended(const Descriptor& agent);
+/// Whether the kernel has begun to close its files. This takes no such memory either.
+bool is_exiting(const Descriptor& agent);
 
 /// The agent asks only after a gap this long, so it is told of no shorter suspension.
 inline constexpr Duration least_suspension = 250ms;

@@ -49,7 +49,7 @@ struct BackendConfig {
   os::AgentSockets sockets;  ///< They are bound to the address in `self`.
 };
 
-/// Returns the backend that the setting `network` asks for.
-std::unique_ptr<Backend> open_backend(BackendConfig config, const os::Poller& poller);
+/// Returns the backend that the setting `network` asks for, or says why this host can't have it.
+Outcome<std::unique_ptr<Backend>> open_backend(BackendConfig config, const os::Poller& poller);
 
 }  // namespace orrery::net

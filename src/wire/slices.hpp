@@ -38,4 +38,21 @@ struct SliceTrailer {
   std::uint32_t sum = 0;
 };
 
+/// Under `--network verbs`, each end of a lane first says where its queue pair is.
+struct CardAddress {
+  std::array<std::uint8_t, 16> gid{};
+  std::uint32_t queue_pair = 0;
+  std::uint32_t first_packet = 0;
+  std::uint16_t lid = 0;
+  std::uint16_t mtu = 0;  ///< As verbs encodes it.
+  std::uint32_t unused = 0;
+};
+
+/// In the place of the bytes, such a lane then says where the card can read each piece of them.
+struct Offer {
+  std::uint64_t address = 0;
+  std::uint32_t key = 0;
+  std::uint32_t length = 0;
+};
+
 }  // namespace orrery::wire

@@ -106,11 +106,11 @@ void run(Input input) {
     }
   }
 
-  std::vector<net::LaneEvent> events;
+  std::vector<net::Event> events;
   bulk_lanes.board().take_events(events);
   Outcomes landed;
-  for (const net::LaneEvent& event : events) {
-    require(event.kind != net::LaneEvent::Kind::landed ||
+  for (const net::Event& event : events) {
+    require(event.kind != net::Event::Kind::landed ||
                 (event.number < slice_count && landed.emplace(event.number, event.cause).second),
             "only an expected slice lands, and only once");
   }

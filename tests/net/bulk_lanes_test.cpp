@@ -50,7 +50,7 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
   /// Each slice's outcome, once that many have both been sent and landed.
   std::map<std::uint64_t, Cause> await_slices(std::size_t count) {
     std::map<std::uint64_t, Cause> landed;
-    std::vector<LaneEvent> events;
+    std::vector<Event> events;
     const Instant deadline = Clock::now() + 1min;
     for (std::size_t sent = 0;
          (landed.size() < count || sent < count) && Clock::now() < deadline;) {
@@ -58,10 +58,10 @@ class Lanes : public testing::TestWithParam<std::tuple<Way, bool>> {
       bulk_lanes.workers().work_here(128 * kibibyte);
       std::this_thread::yield();
       bulk_lanes.board().take_events(events);
-      for (const LaneEvent& event : events) {
-        EXPECT_NE(event.kind, LaneEvent::Kind::broke);
-        if (event.kind == LaneEvent::Kind::sent) ++sent;
-        if (event.kind == LaneEvent::Kind::landed) landed[event.number] = event.cause;
+      for (const Event& event : events) {
+        EXPECT_NE(event.kind, Event::Kind::broke);
+        if (event.kind == Event::Kind::sent) ++sent;
+        if (event.kind == Event::Kind::landed) landed[event.number] = event.cause;
       }
     }
     EXPECT_GE(landed.size(), count);
@@ -174,10 +174,10 @@ TEST_P(Lanes, EveryStrandedEndIsReleasedByAnEvent) {
     return count;
   };
   bulk_lanes.disconnect(machine);
-  std::vector<LaneEvent> events;
+  std::vector<Event> events;
   for (const Instant deadline = Clock::now() + 1min; stranded() > 0 && Clock::now() < deadline;) {
     board.take_events(events);
-    for (const LaneEvent& event : events) board.note_delivery(event);
+    for (const Event& event : events) board.note_delivery(event);
   }
   EXPECT_EQ(stranded(), 0);
   std::ranges::fill(target, std::byte{0});
@@ -196,19 +196,18 @@ TEST_P(Lanes, ARecalledSliceIsSentOnceAndWritesNothingLater) {
   while (late_users > 0) std::this_thread::yield();
   std::memset(target.data(), 0, target.size());
 
-  std::map<LaneEvent::Kind, std::size_t> counts;
-  std::vector<LaneEvent> events;
+  std::map<Event::Kind, std::size_t> counts;
+  std::vector<Event> events;
   const Instant deadline = Clock::now() + 1min;
-  while ((counts[LaneEvent::Kind::sent] < slice_count - 1 ||
-          counts[LaneEvent::Kind::landed] < landed) &&
+  while ((counts[Event::Kind::sent] < slice_count - 1 || counts[Event::Kind::landed] < landed) &&
          Clock::now() < deadline) {
     bulk_lanes.workers().dispatch();
     bulk_lanes.workers().work_here(128 * kibibyte);
     bulk_lanes.board().take_events(events);
-    for (const LaneEvent& event : events) ++counts[event.kind];
+    for (const Event& event : events) ++counts[event.kind];
   }
-  EXPECT_EQ(counts[LaneEvent::Kind::sent], slice_count - 1);
-  EXPECT_EQ(counts[LaneEvent::Kind::landed], landed);
+  EXPECT_EQ(counts[Event::Kind::sent], slice_count - 1);
+  EXPECT_EQ(counts[Event::Kind::landed], landed);
   EXPECT_EQ(std::memcmp(target.data(), std::vector<char>(target.size()).data(), target.size()), 0);
 }
 
@@ -237,9 +236,9 @@ TEST(BulkLanes, ShortSlicesShareATurn) {
   bulk_lanes.workers().dispatch();
   ASSERT_TRUE(bulk_lanes.workers().has_backlog());
   bulk_lanes.workers().work_here(128 * kibibyte);
-  std::vector<LaneEvent> events;
+  std::vector<Event> events;
   bulk_lanes.board().take_events(events);
-  EXPECT_EQ(std::ranges::count(events, LaneEvent::Kind::sent, &LaneEvent::kind), 4);
+  EXPECT_EQ(std::ranges::count(events, Event::Kind::sent, &Event::kind), 4);
 }
 
 TEST(BulkLanes, PagesThatAreReplacedInTheMiddleOfASliceAreUsedForTheRest) {
@@ -293,7 +292,7 @@ TEST(BulkLanes, IdleLanesTakeTurns) {
   }
   ASSERT_EQ(far_ends.size(), 3);
 
-  std::vector<LaneEvent> sent;
+  std::vector<Event> sent;
   for (std::uint64_t slice = 0; slice < far_ends.size(); ++slice) {
     bulk_lanes.send(machine, {{.slice = {slice}, .memory = extent}, &memory});
     while (!bulk_lanes.board().has_events()) bulk_lanes.workers().dispatch();

@@ -20,6 +20,11 @@ class Conformance : public testing::TestWithParam<std::tuple<std::size_t, bool>>
       source[index] = std::byte(1 + index % 251);
   }
 
+  /// `make verbs` gives these tests a card, and fails if they are skipped.
+  void SetUp() override {
+    if (!a.refusal.empty()) GTEST_SKIP() << a.refusal;
+  }
+
   /// The limit only ends a test that would hang.
   [[nodiscard]] bool run_until(absl::FunctionRef<bool()> is_done) {
     for (const Instant limit = Clock::now() + 1min; Clock::now() < limit;) {
@@ -92,6 +97,9 @@ class Conformance : public testing::TestWithParam<std::tuple<std::size_t, bool>>
     EXPECT_FALSE(b->is_being_revoked(slice));
   }
   [[nodiscard]] bool is_a_card() const { return settings.network != NetworkName::native; }
+  /// Verbs pins in its lanes, with all rights, and has revoked by the time that it has
+  /// disconnected.
+  [[nodiscard]] bool is_emulated() const { return profile_of(settings.network).emulated(); }
 
   void transfer(Machine& to, const core::SliceJob& read, const core::SliceJob& written) {
     send(to, read, open(to, written));
@@ -293,7 +301,7 @@ TEST_P(Conformance, OnlyASliceThatACardCanStoreWaitsForItsRevocation) {
   guarded.guarded = true;
   for (const core::SliceJob& end : {job(b, target, 1), job(b, target, 2), guarded}) open(b, end);
   b->disconnect(b.other);
-  EXPECT_EQ(b->is_being_revoked({1}), is_a_card());
+  EXPECT_EQ(b->is_being_revoked({1}), is_emulated());
   EXPECT_FALSE(b->is_being_revoked({2}) || b->is_being_revoked({3}));
   await_revocation({1});
 }
@@ -302,8 +310,8 @@ TEST_P(Conformance, ACardsKeyTakesTimeAndHasRights) {
   const wire::Extent memory{test::address_of(b.arena().data()), mebibyte};
   const core::MemoryKey key =
       b->register_memory({}, memory, core::MemoryUse::slices, Access::read).value();
-  EXPECT_EQ(b->state_of(key, Access::read) == core::KeyState::pending, is_a_card());
-  EXPECT_EQ(b->state_of(key, Access::write) == core::KeyState::unusable, is_a_card());
+  EXPECT_EQ(b->state_of(key, Access::read) == core::KeyState::pending, is_emulated());
+  EXPECT_EQ(b->state_of(key, Access::write) == core::KeyState::unusable, is_emulated());
   b->deregister_memory(key);
 }
 

@@ -51,7 +51,7 @@ class LaneDamage : public testing::TestWithParam<Way> {
                   senders_seed);
     lanes.accepted(machine, std::move(inward.far), seed);
     std::vector<std::byte> wire(header_bytes + slice_bytes + trailer_bytes);
-    std::vector<LaneEvent> events;
+    std::vector<Event> events;
     for (std::size_t read = 0, written = 0;; between_steps()) {
       lanes.workers().dispatch();
       lanes.workers().work_here(128 * kibibyte);
@@ -62,11 +62,11 @@ class LaneDamage : public testing::TestWithParam<Way> {
       written += os::send_some(inward.near, unwritten).value_or(0);
       lanes.board().take_events(events);
       const auto end = std::ranges::find_if(
-          events, [](const LaneEvent& event) { return event.kind != LaneEvent::Kind::sent; });
+          events, [](const Event& event) { return event.kind != Event::Kind::sent; });
       if (end == events.end()) continue;
       EXPECT_EQ(end->cause, Cause::none);
       lanes.disconnect(machine);
-      return end->kind == LaneEvent::Kind::landed;
+      return end->kind == Event::Kind::landed;
     }
   }
 

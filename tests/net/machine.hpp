@@ -19,7 +19,12 @@ class Machine final : Listener, Client {
       : other{static_cast<std::uint16_t>(1 - id.value)}, lanes_(cores_, id, settings.checksum) {
     auto sockets = os::resolve("127.0.0.1").and_then(os::open_agent_sockets).value();
     self = {.job = 1, .incarnation = {id.value + 1U}, .address = sockets.address, .machine = id};
-    backend_ = open_backend({settings, secret, self, std::move(sockets)}, poller_);
+    auto opened = open_backend({settings, secret, self, std::move(sockets)}, poller_);
+    if (!opened) {
+      refusal = opened.error();
+      return;
+    }
+    backend_ = std::move(*opened);
     backend_->attach(*this, *this, lanes_);
     poller_.watch(lanes_.board().doorbell, EPOLLIN | EPOLLET, {os::Source::doorbell});
     poller_.watch(lanes_.board().poller.descriptor(), EPOLLIN, {os::Source::lanes});
@@ -65,6 +70,7 @@ class Machine final : Listener, Client {
   const wire::MachineId other;
   wire::AgentId self;
   wire::AgentId peer;
+  std::string refusal;  ///< Why this host can't have the backend, if it can't.
   bool accepts = true;
   bool reads = true;
 

@@ -1,4 +1,4 @@
-#include "net/emulated/port.hpp"
+#include "net/bulk/port.hpp"
 
 #include <gtest/gtest.h>
 

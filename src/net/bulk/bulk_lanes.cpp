@@ -24,6 +24,7 @@ BulkLanes::BulkLanes(ipc::Cores& cores, wire::MachineId self, bool checked)
       self_(self),
       checked_(checked),
       workers_(cores, board_, std::bind_front(&BulkLanes::take_turn, this)) {
+  make_lanes_as<SendingLane, ReceivingLane>();
   std::generate_n(std::back_inserter(spare_doorbells_), least_lanes, os::make_doorbell);
 }
 
@@ -70,9 +71,9 @@ std::optional<std::uint64_t> BulkLanes::add_lane(wire::MachineId machine,
   if (machine == self_) {
     lanes.push_back(std::make_shared<CopyingLane>(board_, machine, number));
   } else {
-    lanes.push_back(std::make_shared<SendingLane>(board_, machine, number, summing_for(machine)));
+    lanes.push_back(make_sending_(board_, machine, number, summing_for(machine)));
   }
-  if (outward_ && machine != self_) lanes.back()->throttle(outward_());
+  if (outward_ && machine != self_) lanes.back()->throttle(*outward_);
   add(lanes.back());
   if (machine == self_) open(by_machine_[machine], number, std::move(doorbell));
   return number;
@@ -85,9 +86,9 @@ std::optional<wire::SliceId> BulkLanes::pass_by(const Lane& stuck) {
   if (!slice) return std::nullopt;
   for (const auto& lane : lanes) {
     for (const SliceEnd& source : lane->take_waiting()) {
-      board_.post({LaneEvent::Kind::sent, self_, source.job.slice_ack});
+      board_.post({Event::Kind::sent, self_, source.job.slice_ack});
       if (!board_.claim(self_, source.job.slice)) continue;  // It has been recalled.
-      board_.post({LaneEvent::Kind::landed, self_, source.job.slice.value, Cause::try_again});
+      board_.post({Event::Kind::landed, self_, source.job.slice.value, Cause::try_again});
     }
   }
   return slice;
@@ -134,9 +135,9 @@ bool BulkLanes::do_without(wire::MachineId machine, std::uint64_t lane) {
 void BulkLanes::accepted(wire::MachineId machine, Descriptor socket, std::uint32_t seed) {
   std::vector<std::shared_ptr<Lane>>& lanes = by_machine_[machine].incoming;
   if (lanes.size() == incoming_limit) return;
-  const auto lane = std::make_shared<ReceivingLane>(board_, machine, ++lanes_opened_,
-                                                    std::move(socket), seed, summing_for(machine));
-  if (inward_) lane->throttle(inward_());
+  const auto lane = make_receiving_(board_, machine, ++lanes_opened_, std::move(socket), seed,
+                                    summing_for(machine));
+  if (inward_) lane->throttle(*inward_);
   lanes.push_back(lane);
   add(lane);
   lane->start();
@@ -171,7 +172,7 @@ std::uint64_t BulkLanes::received_on_lanes(wire::MachineId machine) {
   std::uint64_t most = 0;
   std::uint64_t sum = 0;
   for (const auto& lane : by_machine_[machine].incoming) {
-    const std::uint64_t received = os::Flow::of(lane->file()).received;
+    const std::uint64_t received = lane->received();
     most = std::max(most, received);
     sum += received;
   }

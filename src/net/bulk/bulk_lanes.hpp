@@ -23,8 +23,16 @@ class BulkLanes {
 
   LaneBoard& board() { return board_; }
 
-  /// Gives each later lane to or from another machine a throttle.
-  void throttle(MakeThrottle outward, MakeThrottle inward) {
+  /// The two ends of each later lane between machines are of these kinds, and get `shared` first.
+  template <typename Sending, typename Receiving>
+  void make_lanes_as(auto... shared) {
+    make_sending_ = [=](auto&&... rest) { return std::make_shared<Sending>(shared..., rest...); };
+    make_receiving_ = [=](auto&&... rest) {
+      return std::make_shared<Receiving>(shared..., std::forward<decltype(rest)>(rest)...);
+    };
+  }
+  /// Has each later lane to or from another machine pass through an emulated port.
+  void throttle(std::shared_ptr<Port> outward, std::shared_ptr<Port> inward) {
     outward_ = std::move(outward);
     inward_ = std::move(inward);
   }
@@ -90,8 +98,13 @@ class BulkLanes {
   const ipc::Cores& cores_;
   const wire::MachineId self_;
   const bool checked_;
-  MakeThrottle outward_;
-  MakeThrottle inward_;
+  template <typename End, typename... Rest>
+  using Make =
+      std::function<std::shared_ptr<End>(LaneBoard&, wire::MachineId, std::uint64_t, Rest...)>;
+  Make<SourceLane, Summing> make_sending_;
+  Make<ReceivingLane, Descriptor, std::uint32_t, Summing> make_receiving_;
+  std::shared_ptr<Port> outward_;
+  std::shared_ptr<Port> inward_;
   LaneBoard board_;
   std::map<wire::MachineId, LaneSet> by_machine_;
   std::map<wire::MachineId, LaneBreaks> breaks_;

@@ -35,7 +35,7 @@ std::uint64_t LaneBoard::take_stored_bytes(wire::SliceId slice) {
   return stored ? stored.mapped() : 0;
 }
 
-void LaneBoard::post(const LaneEvent& event) {
+void LaneBoard::post(const Event& event) {
   {
     const std::lock_guard lock(mutex_);
     events_.push_back(event);
@@ -44,16 +44,16 @@ void LaneBoard::post(const LaneEvent& event) {
   if (control_asleep.exchange(false)) os::ring(doorbell);
 }
 
-void LaneBoard::take_events(std::vector<LaneEvent>& into) {
+void LaneBoard::take_events(std::vector<Event>& into) {
   into.clear();
   const std::lock_guard lock(mutex_);
   std::swap(into, events_);
   has_events_.store(false, std::memory_order_relaxed);
 }
 
-void LaneBoard::note_delivery(const LaneEvent& event) {
-  if (event.kind == LaneEvent::Kind::sent) stranded_sources_.erase(event.number);
-  if (event.kind == LaneEvent::Kind::released) stranded_targets_.erase(event.number);
+void LaneBoard::note_delivery(const Event& event) {
+  if (event.kind == Event::Kind::sent) stranded_sources_.erase(event.number);
+  if (event.kind == Event::Kind::released) stranded_targets_.erase(event.number);
 }
 
 Lane::Turn Lane::take_turn(ByteSpan scratch, int pieces) {
@@ -65,7 +65,7 @@ Lane::Turn Lane::take_turn(ByteSpan scratch, int pieces) {
   const Turn turn = move(scratch, pieces);
   lock.lock();
   in_turn_ = false;
-  if (closed_) file_ = {};
+  if (closed_) hang_up();
   release_ends();
   return turn;
 }
@@ -85,7 +85,7 @@ Lane::Turn Lane::move(ByteSpan scratch, int pieces) {
   if (throttle_ && throttle_->keeps_turn(last == Step::moved)) {
     board_.poller.watch(throttle_->alarm(), EPOLLIN | EPOLLONESHOT, {os::Source::lane, number_});
   } else if (last == Step::broke) {
-    board_.post({LaneEvent::Kind::broke, machine_, number_});
+    board_.post({Event::Kind::broke, machine_, number_});
   } else if (last == Step::waits) {
     end_turn();
   } else {
@@ -105,7 +105,7 @@ void Lane::close() {
   const std::lock_guard lock(use_);
   closed_ = true;
   if (in_turn_) return strand_ends();
-  file_ = {};
+  hang_up();
 }
 
 void Lane::strand_ends() {
@@ -126,8 +126,8 @@ void Lane::release_ends() {
 }
 
 void Lane::report_release(const SliceEnd& end) {
-  board_.post(end.is_target ? LaneEvent{LaneEvent::Kind::released, machine_, end.job.slice.value}
-                            : LaneEvent{LaneEvent::Kind::sent, machine_, end.job.slice_ack});
+  board_.post(end.is_target ? Event{Event::Kind::released, machine_, end.job.slice.value}
+                            : Event{Event::Kind::sent, machine_, end.job.slice_ack});
 }
 
 bool Lane::begin_use(const SliceEnd& end) {
@@ -216,7 +216,7 @@ bool SourceLane::finish_current() {
   slice_ = 0;
   const bool stands = end_use();
   backlog_bytes_ -= current_->job.memory.length;
-  if (stands) board_.post({LaneEvent::Kind::sent, machine_, current_->job.slice_ack});
+  if (stands) board_.post({Event::Kind::sent, machine_, current_->job.slice_ack});
   current_.reset();
   return stands;
 }
@@ -224,7 +224,7 @@ bool SourceLane::finish_current() {
 void SourceLane::end_turn() {
   const std::lock_guard lock(mutex_);
   has_turn_ = current_ || !waiting_.empty();
-  if (has_turn_) request_turn(EPOLLOUT);
+  if (has_turn_) await_room();
 }
 
 }  // namespace orrery::net

@@ -10,11 +10,12 @@
 #include <mutex>
 #include <vector>
 
-#include "core/network.hpp"
 #include "ipc/couriers.hpp"
 #include "net/bulk/adaptive_mutex.hpp"
 #include "net/bulk/throttle.hpp"
+#include "net/listener.hpp"
 #include "os/poller.hpp"
+#include "os/send_progress.hpp"
 #include "wire/layout.hpp"
 #include "wire/slices.hpp"
 
@@ -64,17 +65,6 @@ constexpr Cause slice_outcome(wire::SourceState source, bool written) {
   return source == wire::SourceState::exiting ? Cause::peer_died : Cause::message_withdrawn;
 }
 
-struct LaneEvent {
-  enum class Kind : std::uint8_t { sent, landed, released, damaged, broke };
-
-  Kind kind;
-  wire::MachineId machine;
-  std::uint64_t number;  ///< The receipt, the slice, or the lane.
-  Cause cause = Cause::none;
-  bool source_registered = false;
-  Instant carried_at{};  ///< When an emulated port will have let the last byte in.
-};
-
 /// What the lanes share with the control thread. The core's windows bound its tables.
 class LaneBoard {
  public:
@@ -100,11 +90,12 @@ class LaneBoard {
     return stranded_targets_.contains(slice.value);
   }
 
-  void post(const LaneEvent& event);
+  /// The number of `broke` and `lane_damaged` is that of the lane.
+  void post(const Event& event);
   [[nodiscard]] bool has_events() const { return has_events_.load(); }
-  void take_events(std::vector<LaneEvent>& into);
+  void take_events(std::vector<Event>& into);
   /// For each of those, just before the engine hears of it.
-  void note_delivery(const LaneEvent& event);
+  void note_delivery(const Event& event);
 
   [[nodiscard]] bool is_licensed() const { return Clock::now() <= licensed_until.load(); }
 
@@ -121,7 +112,7 @@ class LaneBoard {
   AdaptiveMutex mutex_;
   absl::flat_hash_map<std::uint16_t, absl::flat_hash_map<std::uint64_t, SliceEnd>> expected_;
   absl::flat_hash_map<std::uint64_t, std::uint64_t> stored_bytes_;  ///< By slice.
-  std::vector<LaneEvent> events_;
+  std::vector<Event> events_;
   std::atomic<bool> has_events_ = false;
   absl::flat_hash_set<std::uint64_t> stranded_sources_;
   absl::flat_hash_set<std::uint64_t> stranded_targets_;
@@ -143,7 +134,7 @@ class Lane {
   /// Moves up to `pieces` pieces the size of `scratch`.
   Turn take_turn(ByteSpan scratch, int pieces);
   /// Before the first turn, if the lane is to pass through an emulated port.
-  void throttle(std::unique_ptr<Throttle> throttle) { throttle_ = std::move(throttle); }
+  void throttle(Port& port) { throttle_.emplace(port); }
   /// The lane touches no memory afterwards, except that a turn in progress ends its step. The
   /// ends of its slice are stranded until then.
   void close();
@@ -155,6 +146,8 @@ class Lane {
   [[nodiscard]] bool is_closed() const { return closed_; }
   /// For the control thread, while the lane is open.
   [[nodiscard]] const Descriptor& file() const { return file_; }
+  /// The same. It rises whenever something of a slice arrives.
+  [[nodiscard]] virtual std::uint64_t received() const { return os::Flow::of(file_).received; }
 
  protected:
   enum class Step : std::uint8_t { moved, waits, broke };
@@ -164,8 +157,11 @@ class Lane {
 
   virtual Step step(ByteSpan scratch) = 0;
   virtual void end_turn() = 0;
-  void request_turn(std::uint32_t events) {
-    board_.poller.watch(file_, events | EPOLLONESHOT, {os::Source::lane, number_});
+  /// Ends all that could touch memory between steps. It comes before any end is given up.
+  virtual void hang_up() { file_ = {}; }
+  void request_turn(std::uint32_t events) { request_turn(file_, events); }
+  void request_turn(const Descriptor& file, std::uint32_t events) {
+    board_.poller.watch(file, events | EPOLLONESHOT, {os::Source::lane, number_});
   }
 
   /// Whether fewer turns are worth a later end. An emulated port would begin to count only then.
@@ -209,7 +205,7 @@ class Lane {
   void report_release(const SliceEnd& end);
 
   const std::uint64_t number_;
-  std::unique_ptr<Throttle> throttle_;
+  std::optional<Throttle> throttle_;
   AdaptiveMutex turn_;
   std::atomic<std::uint64_t> steps_ = 0;
   std::size_t booked_bytes_ = 0;  ///< In this step.
@@ -252,6 +248,8 @@ class SourceLane : public Lane {
   /// False if it has been recalled.
   bool finish_current();
   void end_turn() override;
+  /// Asks for the next turn of a lane that has slices left.
+  virtual void await_room() { request_turn(EPOLLOUT); }
 
  private:
   std::optional<SliceEnd> current_;

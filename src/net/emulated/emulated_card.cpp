@@ -2,24 +2,18 @@
 
 #include <algorithm>
 
-#include "net/emulated/port_throttle.hpp"
-
 namespace orrery::net {
 namespace {
 
 /// How far the control streams may run ahead of the port, as in a card's own queue.
 constexpr Duration queue_depth = 500us;
 
-MakeThrottle throttles_on(std::shared_ptr<Port> port) {
-  return [port = std::move(port)] { return std::make_unique<PortThrottle>(*port); };
-}
-
 }  // namespace
 
 void EmulatedCard::attach(Listener& listener, Client& client, BulkLanes& lanes) {
   user_ = &listener;
   ranks_ = &client;
-  lanes.throttle(throttles_on(outward_), throttles_on(inward_));
+  lanes.throttle(outward_, inward_);
   TcpNetwork::attach(*this, client, lanes);
 }
 

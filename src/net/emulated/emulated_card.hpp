@@ -11,7 +11,6 @@
 #include <set>
 
 #include "net/emulated/completion_queue.hpp"
-#include "net/emulated/port.hpp"
 #include "net/emulated/registrations.hpp"
 #include "net/tcp/tcp_network.hpp"
 

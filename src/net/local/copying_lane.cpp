@@ -21,7 +21,7 @@ Lane::Step CopyingLane::step(ByteSpan scratch) {
   const Cause cause = helped ? *helped : copy_in_agent(*source, scratch);
   if (cause == Cause::none && copied_ < job.memory.length) return Step::moved;
 
-  const LaneEvent landed{LaneEvent::Kind::landed, machine_, job.slice.value, cause, job.registered};
+  const Event landed{Event::Kind::landed, machine_, job.slice.value, cause, job.registered};
   copied_ = 0;
   if (finish_current()) board_.post(landed);
   return Step::moved;

@@ -145,7 +145,10 @@ Lane::Step ReceivingLane::read_header() {
       os::receive_some(file_, writable_bytes_of(slice_.header).subspan(slice_.header_read));
   if (!count) return Step::broke;
   slice_.header_read += *count;
-  if (slice_.header_read < sizeof(slice_.header)) return Step::waits;
+  return slice_.header_read < sizeof(slice_.header) ? Step::waits : begin();
+}
+
+Lane::Step ReceivingLane::begin() {
   if (!slice_.header.is_sound(seed_)) return break_for_damage();
   slice_.target = claim(slice_.header.content.slice);
   if (!slice_.target) return Step::moved;
@@ -181,7 +184,7 @@ std::optional<Lane::Step> ReceivingLane::hand_to_courier(std::size_t most) {
 Lane::Step ReceivingLane::read_body(ByteSpan scratch) {
   const std::size_t offset = slice_.body_read;
   const std::size_t length = std::min(slice_.length() - offset, scratch.size());
-  std::byte* direct = slice_.in_place ? slice_.target->direct : slice_.held.get();
+  std::byte* direct = place();
   const bool last = offset + length == slice_.length();
   const std::array parts{
       direct != nullptr ? ByteSpan{direct + offset, length} : scratch.first(length),
@@ -191,16 +194,18 @@ Lane::Step ReceivingLane::read_body(ByteSpan scratch) {
   if (!received) return Step::broke;
   const ByteView piece = parts[0].first(share_out(*received, length, slice_.body_read));
   share_out(*received, parts[1].size(), slice_.trailer_read);
-  book(piece.size());
-  if (slice_.target && slice_.placed) {
-    const std::uint64_t address = slice_.target->job.memory.address + offset;
-    if (slice_.sum) slice_.sum->add(address, piece);
-    if (direct == nullptr) {
-      slice_.placed = slice_.target->memory->write(address, piece);
-      board_.staged_bytes += piece.size();
-    }
-  }
+  take_piece(offset, piece, direct == nullptr);
   return piece.size() == length && !last ? Step::moved : Step::waits;
+}
+
+void ReceivingLane::take_piece(std::size_t offset, ByteView piece, bool is_staged) {
+  book(piece.size());
+  if (!slice_.target || !slice_.placed) return;
+  const std::uint64_t address = slice_.target->job.memory.address + offset;
+  if (slice_.sum) slice_.sum->add(address, piece);
+  if (!is_staged) return;
+  slice_.placed = slice_.target->memory->write(address, piece);
+  board_.staged_bytes += piece.size();
 }
 
 /// The bytes of a slice that fails anyway are not checked. A held slice is stored only now.
@@ -223,7 +228,7 @@ Lane::Step ReceivingLane::finish() {
   end_use();
   if (slice_.target) {
     const wire::SliceHeader& header = slice_.header.content;
-    board_.post({LaneEvent::Kind::landed, machine_, header.slice.value,
+    board_.post({Event::Kind::landed, machine_, header.slice.value,
                  slice_outcome(trailer.source, slice_.placed), header.registered != 0, book(0)});
   }
   slice_ = {};
@@ -232,7 +237,7 @@ Lane::Step ReceivingLane::finish() {
 
 Lane::Step ReceivingLane::break_for_damage(std::string_view remark) {
   warn_of_damage(machine_, remark);
-  board_.post({LaneEvent::Kind::damaged, machine_, number()});
+  board_.post({Event::Kind::lane_damaged, machine_, number()});
   return Step::broke;
 }
 

@@ -44,12 +44,12 @@ struct Summing {
 };
 
 /// A slice that can't be read is still sent whole, as zeroes, so the lane stays in step.
-class SendingLane final : public SourceLane {
+class SendingLane : public SourceLane {
  public:
   SendingLane(LaneBoard& board, wire::MachineId machine, std::uint64_t number, Summing summing)
       : SourceLane(board, machine, number), summing_(summing) {}
 
- private:
+ protected:
   /// The slice under way.
   struct Slice {
     wire::Sealed<wire::SliceHeader> header;
@@ -61,27 +61,30 @@ class SendingLane final : public SourceLane {
     std::size_t trailer_sent = 0;
   };
 
-  Step step(ByteSpan scratch) override;
   void begin(const core::SliceJob& job);
+
+  std::optional<Slice> slice_;
+
+ private:
+  Step step(ByteSpan scratch) override;
   std::optional<Step> lend(const SliceEnd& source, std::size_t most);
   Step send_piece(const SliceEnd& source, ByteSpan scratch);
   ByteView next_piece(const SliceEnd& source, ByteSpan scratch);
   void adapt_appetite(std::size_t taken, bool full);
 
   const Summing summing_;
-  std::optional<Slice> slice_;
   /// What the socket didn't take must be staged again, so a slow one is offered less.
   std::size_t appetite_ = SIZE_MAX;
 };
 
 /// Always reads on. A slice that nobody expects, or that can't be placed, is thrown away.
-class ReceivingLane final : public Lane {
+class ReceivingLane : public Lane {
  public:
   ReceivingLane(LaneBoard& board, wire::MachineId machine, std::uint64_t number, Descriptor socket,
                 std::uint32_t seed, Summing summing);
   void start() { end_turn(); }
 
- private:
+ protected:
   /// The slice under way.
   struct Slice {
     wire::Sealed<wire::SliceHeader> header;
@@ -99,16 +102,27 @@ class ReceivingLane final : public Lane {
     [[nodiscard]] std::size_t length() const { return header.content.length; }
   };
 
+  /// Comes once the header is whole.
+  Step begin();
+  /// Where the slice's bytes can be received with no further copy. Null if they must be staged.
+  [[nodiscard]] std::byte* place() const {
+    return slice_.in_place ? slice_.target->direct : slice_.held.get();
+  }
+  /// Sums the bytes that have come for that offset, and stores them if they were staged.
+  void take_piece(std::size_t offset, ByteView piece, bool is_staged);
+  Step finish();
+  Step break_for_damage(std::string_view remark = {});
+
+  Slice slice_;
+
+ private:
   Step step(ByteSpan scratch) override;
   void end_turn() override;
   Step read_header();
   std::optional<Step> hand_to_courier(std::size_t most);
   Step read_body(ByteSpan scratch);
-  Step finish();
-  Step break_for_damage(std::string_view remark = {});
 
   const Summing summing_;
-  Slice slice_;
   std::size_t low_water_mark_ = 1;
 };
 

@@ -121,27 +121,13 @@ bool TcpNetwork::poll() {
     report(Event::Kind::broke, machine);
   }
   lanes_->board().take_events(lane_events_);
-  for (const LaneEvent& event : lane_events_) {
+  for (const Event& event : lane_events_) {
     lanes_->board().note_delivery(event);
-    report(event);
+    const bool is_of_lane =
+        event.kind == Event::Kind::broke || event.kind == Event::Kind::lane_damaged;
+    if (!is_of_lane || lanes_->is_open(event.number)) listener_->on_event(event);
   }
   return true;
-}
-
-void TcpNetwork::report(const LaneEvent& event) {
-  switch (event.kind) {
-    case LaneEvent::Kind::sent: return report(Event::Kind::sent, event.machine, event.number);
-    case LaneEvent::Kind::landed:
-      return listener_->on_event({Event::Kind::landed, event.machine, event.number, event.cause,
-                                  event.source_registered, event.carried_at});
-    case LaneEvent::Kind::released:
-      return report(Event::Kind::released, event.machine, event.number);
-    case LaneEvent::Kind::damaged:
-      if (lanes_->is_open(event.number)) report(Event::Kind::lane_damaged, event.machine);
-      break;
-    case LaneEvent::Kind::broke:
-      if (lanes_->is_open(event.number)) report(Event::Kind::broke, event.machine);
-  }
 }
 
 wire::Greeting TcpNetwork::with_settings(wire::Greeting greeting) const {

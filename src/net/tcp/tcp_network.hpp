@@ -141,7 +141,6 @@ class TcpNetwork : public Backend {
   void report(Event::Kind kind, wire::MachineId machine, std::uint64_t number = 0) {
     listener_->on_event({kind, machine, number});
   }
-  void report(const LaneEvent& event);
   void take_datagram(Instant round, ByteView bytes);
   void dial_lane(wire::MachineId machine, std::uint64_t lane);
   bool can_do_without(const Acceptor::Errand& errand);
@@ -172,7 +171,7 @@ class TcpNetwork : public Backend {
   bool warned_of_descriptors_ = false;
   bool dial_lacked_descriptor_ = false;  ///< Since the last tick.
   std::vector<wire::MachineId> broken_;  ///< They broke while the engine may have been calling.
-  std::vector<LaneEvent> lane_events_;
+  std::vector<Event> lane_events_;
 };
 
 }  // namespace orrery::net

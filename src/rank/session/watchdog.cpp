@@ -69,8 +69,14 @@ bool Watchdog::watch(const Attachment& attachment) {
     // A task starts without waking the progress thread, which must yet keep its time.
     if (channel.has_tasks.load() != 0) channel.call_progress_thread();
     const bool is_tended = session_.try_to_tend();
-    if (pass_alarms_on(session_.sockets(), watched, is_tended ? heartbeat.get() : retry_interval))
+    if (pass_alarms_on(session_.sockets(), watched, is_tended ? heartbeat.get() : retry_interval)) {
+      // A card goes on storing for an agent that has been killed until its last file is closed.
+      if (attachment.reply.address.settings.network == NetworkName::verbs &&
+          is_exiting(attachment.agent)) {
+        while (!poll_for(std::span{watched}.first(2), heartbeat.get())) continue;
+      }
       return watched.front().revents == 0;
+    }
     const Duration silence = agent.feel(channel.agent_pulse, Clock::now()).length();
     if (silence > ipc::pulse_interval && is_suspended(attachment.agent)) {
       agent = ipc::PulseWatch(ipc::pulse_interval);

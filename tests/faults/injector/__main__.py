@@ -15,6 +15,7 @@ from dataclasses import dataclass, replace
 from fnmatch import fnmatch
 from pathlib import Path
 
+import card_job
 import plans
 import rerun_job
 import schedule
@@ -153,6 +154,8 @@ class Campaign:
         try:
             if isinstance(plan, rerun_job.RerunPlan):
                 job = rerun_job.RerunJob(plan, *shape)
+            elif isinstance(plan, card_job.CardPlan):
+                job = card_job.CardJob(*shape)
             else:
                 job = team_job.job_for(plan, *shape) if run.has_team else Job(*shape)
             troubles = inject(plan, job)

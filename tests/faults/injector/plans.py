@@ -3,6 +3,7 @@
 from functools import partial
 
 import faults as f
+from card_job import cards
 from plan import LASTING, MACHINES, RANKS_PER_MACHINE, Plan, fault
 from rerun_job import reruns
 from team_plans import teams
@@ -602,9 +603,9 @@ def outages(_random):
     return [*_failures_behind_outages(), _failing_ranks(), _buffered_streams(), *_lost_leavers()]
 
 
-# `short` and `forsaken` add nothing to these.
+# `short` and `forsaken` add nothing to these, and `cards` needs the guest of `make verbs`.
 EVERYTHING = [
     *(full, collectives, piles, strained, envelopes, profiles),
     *(neighbours, compute, progress, outages, overload, wide, teams, reruns),
 ]
-BY_NAME = {plan.__name__: plan for plan in [*EVERYTHING, short, forsaken]}
+BY_NAME = {plan.__name__: plan for plan in [*EVERYTHING, short, forsaken, cards]}
