@@ -240,7 +240,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::ExposeCommand& command) {
   } else {
     const bool had_lanes = regions_.may_be_read_on_lanes();
     regions_.expose(endpoint, command);
-    if (!had_lanes && regions_.may_be_read_on_lanes()) {
+    if (!had_lanes && regions_.may_be_read_on_lanes() && !links_.are_many()) {
       for (const Machine* machine : directory_.met()) sender_.prepare_lanes(*machine);
     }
   }

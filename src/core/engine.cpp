@@ -264,7 +264,7 @@ void Engine::link_opening(Machine& machine) {
 
 void Engine::link_connected(Machine& machine) {
   sender_.void_frames_after_stop(machine);
-  if (regions_.may_be_read_on_lanes()) return sender_.prepare_lanes(machine);
+  if (regions_.may_be_read_on_lanes() && !links_.are_many()) return sender_.prepare_lanes(machine);
   sender_.reopen_lanes(machine);
 }
 

@@ -90,7 +90,7 @@ static_assert(Plain<Failure>);
 enum class NoticeKind : std::uint8_t {
   look,              ///< Ping `subject`, and pass this on while hops are left. A zombie is sent one
                      ///< about its own place.
-  introduce,         ///< Tell `subject` to look at the sender, who can't reach it.
+  introduce,         ///< Send `subject` an `introduction` of the sender, who can't reach it.
   ask_for_agent_id,  ///< Answer with a `look` if you know a successor of `subject`.
   /// The low half of `version` has a bit for each slot of `subject` whose first rank has left, and
   /// the high half for each that is filled again. `overdue` numbers the group of slots.
@@ -99,6 +99,8 @@ enum class NoticeKind : std::uint8_t {
   /// The further endpoints of `subject` have left from the slot in the low half of `version` up to
   /// that in the high half, in the tenure that begins with the generation `overdue`, and before.
   ended_tenures,
+  /// A `look`. Its `version` is the job's age in ms at the first post between the two, which wraps.
+  introduction,
 };
 inline constexpr std::size_t departures_per_notice = 16;
 

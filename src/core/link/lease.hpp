@@ -76,7 +76,7 @@ class Lease {
   }
   /// For one who needs to know of every lull, however new the lease is.
   [[nodiscard]] bool allows_extra_ping(Instant now) const {
-    return now - pinged_at_ >= retry_interval;
+    return now - pinged_at_ >= (is_one_of_many ? patient_interval : retry_interval);
   }
   /// Whether a ping is worth sending along with a pong.
   [[nodiscard]] bool ageing(Instant now) const { return age(now) > 0ns && unanswered_ == 0; }
@@ -84,7 +84,9 @@ class Lease {
   /// that decides something: at the end, and at the start, or a few lost datagrams and a harmless
   /// cut would add up to a loss. A `watcher` must also have enough in time to raise suspicion.
   [[nodiscard]] Duration retry_after(Instant now, bool watcher) const {
-    if (age(now) >= timing::last_chance_age) return retry_interval;
+    if (age(now) >= timing::last_chance_age)
+      return is_one_of_many ? 2 * retry_interval : retry_interval;
+    if (is_one_of_many) return unanswered_ < suspicion_count ? brisk_interval : patient_interval;
     if (unanswered_ >= early_tries) return patient_interval;
     return watcher || hurried_ ? retry_interval : brisk_interval;
   }
@@ -102,6 +104,9 @@ class Lease {
   /// Zero until it has been measured.
   [[nodiscard]] Duration round_trip() const { return round_trip_.value(); }
   [[nodiscard]] Duration round_trip_with_queues() const { return round_trip_.with_queues(); }
+
+  /// As in `Links::are_many`, but never for a neighbour, whose silence is news.
+  bool is_one_of_many = false;
 
  private:
   Instant confirmed_at_{-1h};

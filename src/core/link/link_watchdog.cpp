@@ -13,6 +13,8 @@ constexpr TimeLimit least_stall = at_most(300ms);
 /// The network answers a dial within a round trip, however busy the agent there is.
 constexpr TimeLimit dial_patience = at_most(100ms);
 constexpr std::uint32_t ticks_before_trim = 40;
+/// With many links, an acknowledgement that nobody waits for gets this long to find a frame.
+constexpr std::uint32_t ticks_before_idle_acknowledgement = 3;
 /// On a longer link, a harmless cut needs all the time that a stall may last.
 constexpr TimeLimit longest_trip_for_rare_probes = at_most(100ms);
 /// On a shorter link, several sets of lanes can be tried within the deadline.
@@ -111,11 +113,16 @@ void LinkWatchdog::tick(Duration elapsed, Duration missed) {
     Machine& machine = *directory_.met()[index];
     Link& link = machine.link;
     if (!link.wanted() || directory_.is_self(machine)) continue;
-    if (link.acknowledgement != Urgency::none) links_.list(machine);
+    machine.lease.is_one_of_many = links_.are_many() && !machine.neighbour;
+    const bool may_wait = links_.are_many() && link.acknowledgement == Urgency::idle &&
+                          link.quiet_ticks < ticks_before_idle_acknowledgement;
+    if (link.acknowledgement != Urgency::none && !may_wait) links_.list(machine);
     if (++link.quiet_ticks == ticks_before_trim) link.stream.trim();
     time_idleness(machine, elapsed, missed);
     if (link.idleness.is_idle()) continue;
-    if (link.connection == ConnectionState::none) links_.connect(machine);
+    const bool may_connect = !links_.are_many() || links_.dials(machine) ||
+                             machine.lease.allows_extra_ping(environment_.now);
+    if (link.connection == ConnectionState::none && may_connect) links_.connect(machine);
     knock_if_in_doubt(machine);
     watch_progress(machine, elapsed, missed);
     if (link.backs_off()) watch_damage(machine);
@@ -149,6 +156,9 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
                            link.black_hole.waited() >= Knocks::interval / 2 ||
                            (is_silent && links_.dials(machine));
   if (!is_in_doubt || !link.knocks.are_due(now)) return;
+  const bool is_urgent =
+      link.stall.length + link.stall.missed >= Knocks::late_start || link.black_hole.waited() > 0ns;
+  if (links_.are_many() && (is_silent || !is_urgent || !link.knocks.take_turn(now))) return;
   const Duration round_trip = likely_round_trip(machine, directory_);
   if (is_silent && round_trip < shortest_trip_to_knock_in_silence) return;
   const Duration usual_wait = std::max(round_trip, machine.lease.round_trip_with_queues());
@@ -173,7 +183,7 @@ void LinkWatchdog::watch_damage(Machine& machine) {
   const Link& link = machine.link;
   if (!link.stream_damage.is_a_cut() && !link.lane_damage.is_a_cut())
     return links_.reconnect(machine);
-  links_.give_up_stalled(machine, link.epoch + 1);
+  links_.give_up(machine, Evidence::no_connection);
   observer_.link_needs_ping(machine);
 }
 
@@ -186,7 +196,7 @@ void LinkWatchdog::watch_for_black_hole(Machine& machine, Duration elapsed) {
                          is_new && link.black_hole.wants_pongs(), machine.lease.round_trip());
   if (link.black_hole.has_found_one() &&
       link.knocks.since_answer(environment_.now) >= timing::longest_path_fault) {
-    links_.give_up_in_black_hole(machine, link.epoch + 1);
+    links_.give_up(machine, Evidence::black_hole);
     observer_.link_needs_ping(machine);
   } else if (link.black_hole.wants_pongs()) {
     ask_for_pong(machine);
@@ -289,6 +299,16 @@ void LinkWatchdog::time_stall(Machine& machine, Duration elapsed, Duration misse
   make_up_for_pause(machine, missed);
 }
 
+/// A connection on which nothing has been lost waits for an agent, and so would its replacement.
+bool LinkWatchdog::is_worth_replacing(const Machine& machine) {
+  const Link& link = machine.link;
+  if (!links_.are_many() || link.stall.length >= stall_limit) return true;
+  if (link.stall.length == 0ns || link.connection == ConnectionState::none) return false;
+  return link.connection == ConnectionState::dialling
+             ? environment_.network.dial_is_unheard(machine.id)
+             : environment_.network.carried_in_stream(machine.id).backs_off;
+}
+
 /// After a cut, a stream backs off for longer than a lease. A fresh connection doesn't.
 void LinkWatchdog::watch_progress(Machine& machine, Duration elapsed, Duration missed) {
   Link& link = machine.link;
@@ -303,12 +323,12 @@ void LinkWatchdog::watch_progress(Machine& machine, Duration elapsed, Duration m
     link.stall.note_silence();
   }
   if (has_stalled_too_long(machine, directory_, environment_) && !is_excused_by_knocks(machine)) {
-    links_.give_up_stalled(machine, link.epoch + 1);
+    links_.give_up(machine, Evidence::no_connection);
     // The other end may have no stall of its own, and then its errors wait for this heartbeat.
     observer_.link_needs_ping(machine);
   } else if (link.stream.overflows()) {
     links_.give_up(machine);
-  } else if (is_due_for_redial(machine, environment_.now) ||
+  } else if ((is_worth_replacing(machine) && is_due_for_redial(machine, environment_.now)) ||
              (dialling && dial_was_swallowed(machine))) {
     links_.disconnect(machine);
     links_.connect(machine);

@@ -30,6 +30,7 @@ class LinkWatchdog {
   bool stream_crawls(Machine& machine);
   void time_stall(Machine& machine, Duration elapsed, Duration missed);
   void watch_lanes(Machine& machine, Duration elapsed);
+  bool is_worth_replacing(const Machine& machine);
   void watch_progress(Machine& machine, Duration elapsed, Duration missed);
 
   Environment& environment_;

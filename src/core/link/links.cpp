@@ -28,9 +28,11 @@ void Links::open(Machine& machine, Instant since) {
   // The first post may have waited for this agent to wake.
   const bool lost = machine.link.state == LinkState::lost;
   const Instant wanted_at = lost ? environment_.now : std::min(since, environment_.inputs_since());
+  if (!lost) machine.gossip.first_contact_at = std::min(machine.gossip.first_contact_at, wanted_at);
   // A silence that is being timed already must not be forgiven, or wildcards would fail late.
   if (lost || !machine.lease.held()) machine.lease.start(environment_.now, wanted_at);
   machine.link.state = LinkState::opening;
+  ++wanted_;
   machine.link.was_wanted = true;
   machine.link.stall = {.missed = environment_.now - wanted_at, .began_at = environment_.now};
   if (machine.link.stall.missed >= Lease::suspicion_age) machine.link.stall.note_silence();
@@ -94,18 +96,39 @@ void Links::hasten_errors_of_stop(Machine& machine, std::span<const FailureList:
   if (machine.link.connection == ConnectionState::up) reconnect(machine);
 }
 
-void Links::give_up(Machine& machine, std::uint32_t next_epoch, Cause cause) {
+void Links::give_up(Machine& machine, Evidence evidence, std::uint32_t next_epoch) {
+  report_loss(machine, evidence);
+  if (evidence == Evidence::black_hole) machine.link.epoch_after_black_hole = next_epoch;
+  if (evidence == Evidence::black_hole || evidence == Evidence::no_connection)
+    machine.link.epoch_after_stall = next_epoch;
   end_epoch(machine, next_epoch);
-  observer_.links_lost(std::array{&machine}, cause);
+  observer_.links_lost(std::array{&machine}, Cause::peer_unreachable);
 }
 
 void Links::give_up(std::span<Machine* const> machines) {
-  for (Machine* machine : machines) end_epoch(*machine, machine->link.epoch + 1);
+  for (Machine* machine : machines) {
+    report_loss(*machine, Evidence::lease_ended);
+    end_epoch(*machine, machine->link.epoch + 1);
+  }
   observer_.links_lost(machines, Cause::peer_unreachable);
+}
+
+void Links::report_loss(const Machine& machine, Evidence evidence) const {
+  const Link& link = machine.link;
+  const bool is_news = link.wanted() || (machine.neighbour && link.state != LinkState::lost);
+  if (!is_news || !machine.has_live_members()) return;
+  const auto since = [&](Instant then) {
+    return then > Instant{-1h} ? std::optional{environment_.now - then} : std::nullopt;
+  };
+  environment_.host.note_loss({machine.agent_id, evidence, since(machine.gossip.heard_at),
+                               since(machine.gossip.answered_for), machine.lease.unanswered(),
+                               link.is_connected_or_parked(), link.unacknowledged_for,
+                               environment_.clock.longest_gap()});
 }
 
 void Links::end_epoch(Machine& machine, std::uint32_t next_epoch) {
   Link& link = machine.link;
+  if (link.wanted()) --wanted_;
   link.state = LinkState::lost;
   disconnect(machine);
   link.epoch = next_epoch;
@@ -125,16 +148,6 @@ void Links::end_epoch(Machine& machine, std::uint32_t next_epoch) {
   machine.lease.start(environment_.now);
 }
 
-void Links::give_up_stalled(Machine& machine, std::uint32_t next_epoch) {
-  machine.link.epoch_after_stall = next_epoch;
-  give_up(machine, next_epoch);
-}
-
-void Links::give_up_in_black_hole(Machine& machine, std::uint32_t next_epoch) {
-  machine.link.epoch_after_black_hole = next_epoch;
-  give_up_stalled(machine, next_epoch);
-}
-
 void Links::evict(Machine& machine, wire::Slot slot, Cause cause) {
   want(machine);
   disconnect(machine);
@@ -148,7 +161,8 @@ void Links::evict_predecessors(Machine& machine, wire::Slot slot) {
 }
 
 void Links::replace(Machine& machine, const wire::AgentId& successor) {
-  give_up(machine, 0, Cause::peer_died);
+  end_epoch(machine, 0);
+  observer_.links_lost(std::array{&machine}, Cause::peer_died);
 
   machine.agent_id = successor;
   machine.finished = 0;
@@ -250,7 +264,7 @@ Machine* Links::accept(const wire::Greeting& greeting) {
   if (dials(*machine) || hello.epoch < link.epoch || hello.connection <= link.connection_number) {
     return nullptr;
   }
-  if (hello.epoch > link.epoch) give_up(*machine, hello.epoch);
+  if (hello.epoch > link.epoch) give_up(*machine, Evidence::told, hello.epoch);
   open(*machine);
   disconnect(*machine);
   number_connection(*machine, hello.connection);
@@ -262,7 +276,7 @@ void Links::answered(Machine& machine, const wire::Hello& hello) {
   if (hello.epoch == machine.link.epoch) {
     resume(machine, hello);
   } else {
-    give_up(machine);
+    give_up(machine, Evidence::told);
   }
 }
 
@@ -303,7 +317,8 @@ void Links::connect(Machine& machine) {
   machine.link.dialled_at = environment_.now;
   number_connection(machine, machine.link.connection_number + 1);
   environment_.network.dial(machine.id, machine.agent_id.address,
-                            greeting_for(machine, wire::Purpose::control), has_long_link(machine));
+                            greeting_for(machine, wire::Purpose::control),
+                            has_long_link(machine) && !are_many());
 }
 
 void Links::disconnect(Machine& machine) {

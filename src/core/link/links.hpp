@@ -66,6 +66,9 @@ class Links {
     machine.link.was_wanted = true;
     if (machine.link.state == LinkState::dormant) open(machine, since);
   }
+  /// If so, its peers are likely to have as many. A slow machine then gets every retry hundreds of
+  /// times over, and falls further behind. So retries are rare, and need a sign of a real loss.
+  [[nodiscard]] bool are_many() const { return wanted_ > few_machines / 2; }
   /// Also for a lost machine, which must just have answered a ping.
   void open(Machine& machine, Instant since = Instant::max());
   /// For a lost machine that has just answered, whose link has never been wanted, and whose ranks
@@ -84,14 +87,13 @@ class Links {
   /// would not do, as the rank may have resumed, or be of this machine.
   void hasten_errors_of_stop(Machine& machine, std::span<const FailureList::Entry> failures);
   /// Ends the epoch, and goes on to `next_epoch`.
-  void give_up(Machine& machine, std::uint32_t next_epoch, Cause cause = Cause::peer_unreachable);
-  void give_up(Machine& machine) { give_up(machine, machine.link.epoch + 1); }
-  /// The same for many, which costs the endpoints here little more than one does.
+  void give_up(Machine& machine, Evidence evidence, std::uint32_t next_epoch);
+  void give_up(Machine& machine, Evidence evidence = Evidence::broken_stream) {
+    give_up(machine, evidence, machine.link.epoch + 1);
+  }
+  /// The same for many whose leases have ended, which costs the endpoints here little more than one
+  /// does.
   void give_up(std::span<Machine* const> machines);
-  /// The same, where either end has found that no connection gets anything through.
-  void give_up_stalled(Machine& machine, std::uint32_t next_epoch);
-  /// The same, where either end has found that the path drops large packets.
-  void give_up_in_black_hole(Machine& machine, std::uint32_t next_epoch);
   /// Gives up one member alone. The next connection says so, before any frame can pass.
   void evict(Machine& machine, wire::Slot slot, Cause cause);
   /// The same for a dead incarnation whose successor is known already, and is not affected.
@@ -178,6 +180,7 @@ class Links {
  private:
   [[nodiscard]] bool may_be_parked(const Machine& machine) const;
   void park(Machine& machine);
+  void report_loss(const Machine& machine, Evidence evidence) const;
   void end_epoch(Machine& machine, std::uint32_t next_epoch);
   void list_or_defer(Machine& machine);
   bool wakes_in_back_off(const Machine& machine);
@@ -190,6 +193,7 @@ class Links {
   std::vector<Machine*> listed_;
   std::deque<Machine*> deferred_;  ///< One whose link has sent something since is passed over.
   std::size_t ticks_to_wait_ = 0;
+  std::size_t wanted_ = 0;  ///< How many links to other machines are opening or open.
 };
 
 }  // namespace orrery::core

@@ -174,6 +174,14 @@ void Detector::tick() {
   termination_.tick();
 }
 
+void Detector::flush() {
+  for (const auto& [id, ping] : stale_pings_) {
+    if (ping.sender == directory_[id].agent_id) answer(directory_[id], ping);
+  }
+  stale_pings_.clear();
+  heartbeat_writer_.flush();
+}
+
 void Detector::finish() {
   departure_news_.tell_strangers();
   termination_.finish();
@@ -189,6 +197,7 @@ void Detector::check_own_clock(const Machine& machine, const wire::Heartbeat& he
 
 void Detector::hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView failures) {
   Link& link = machine.link;
+  machine.gossip.heard_at = environment_.now;
   if (heartbeat.epoch > link.epoch || (heartbeat.stamp != 0 && heartbeat.pong != 0)) {
     machine.gossip.doubted_us_at = environment_.now;
   }
@@ -197,7 +206,15 @@ void Detector::hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView
   departure_news_.hear_pong(machine, heartbeat.pong);
   machine.gossip.roster_changed |= heartbeat.roster_changed != 0;
 
-  if (heartbeat.stamp != 0) answer(machine, heartbeat);
+  // An agent that answered each ping of a long queue would never get to its end.
+  const bool is_stale =
+      directory_.is_large_job() && (heartbeat.stamp & wire::leaseless_stamp) == 0 &&
+      environment_.now - heartbeat_writer_.sending_time(heartbeat) >= Lease::brisk_interval;
+  if (heartbeat.stamp != 0 && is_stale) {
+    stale_pings_[machine.id] = heartbeat;
+  } else if (heartbeat.stamp != 0) {
+    answer(machine, heartbeat);
+  }
   if (heartbeat.epoch != link.epoch) return;
   const Instant roster_wanted_at = roster_wanted_since(machine);
   if (const auto pinged_at = heartbeat_writer_.ping_time(heartbeat.pong))
@@ -239,8 +256,10 @@ void Detector::answer(Machine& machine, const wire::Heartbeat& ping) {
 /// The machine has given this one up. If that may be for a pause here, only a pong tells a sound
 /// machine from one that hears nothing, so it gets the time for one.
 void Detector::follow_into_epoch(Machine& machine, const wire::Heartbeat& heartbeat) {
-  if (heartbeat.black_hole != 0) return links_.give_up_in_black_hole(machine, heartbeat.epoch);
-  if (heartbeat.stalled != 0) return links_.give_up_stalled(machine, heartbeat.epoch);
+  if (heartbeat.black_hole != 0)
+    return links_.give_up(machine, Evidence::black_hole, heartbeat.epoch);
+  if (heartbeat.stalled != 0)
+    return links_.give_up(machine, Evidence::no_connection, heartbeat.epoch);
   if (heartbeat.pong == 0 && machine.link.state != LinkState::lost &&
       machine.gossip.answered_for < environment_.clock.woke_at()) {
     if (has_time_to_answer(machine, directory_, environment_)) {
@@ -249,7 +268,7 @@ void Detector::follow_into_epoch(Machine& machine, const wire::Heartbeat& heartb
     }
     machine.gossip.found_deaf_at = environment_.now;
   }
-  links_.give_up(machine, heartbeat.epoch);
+  links_.give_up(machine, Evidence::told, heartbeat.epoch);
 }
 
 /// A restarted agent has missed the news of all earlier failures, and pongs no longer list them.
@@ -333,9 +352,15 @@ void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at
     case wire::NoticeKind::departures: return departure_news_.hear(*subject, notice);
     case wire::NoticeKind::ended_tenures: return departure_news_.hear_of_tenures(*subject, notice);
     case wire::NoticeKind::introduce:
-      heartbeat_writer_.tell(subject->id,
-                             {.kind = wire::NoticeKind::look, .subject = sender.agent_id});
-      return;
+      return heartbeat_writer_.tell(subject->id, {.kind = wire::NoticeKind::introduction,
+                                                  .version = notice.version,
+                                                  .subject = sender.agent_id});
+    case wire::NoticeKind::introduction: {
+      const auto age = static_cast<std::int32_t>(stamp_of(environment_.now) - notice.version);
+      Instant& first = subject->gossip.first_contact_at;
+      first = std::min(first, environment_.now - std::max(age, 0) * 1ms);
+      return hear_look(*subject, {.subject = notice.subject}, sent_at, reminder);
+    }
     case wire::NoticeKind::ask_for_agent_id:
       if (subject->agent_id.succeeds(notice.subject) && subject->link.state != LinkState::lost) {
         heartbeat_writer_.tell(sender.id,
@@ -448,6 +473,21 @@ bool Detector::wants_early_renewal(const Machine& machine) const {
   return idle && leads && !measures;
 }
 
+/// The job's age at that time, for an introduction.
+std::uint32_t Detector::stamp_of(Instant time) const {
+  return static_cast<std::uint32_t>((job_age() - (environment_.now - time)) / 1ms);
+}
+
+/// While others have answers from the machine, only the path is in doubt. An error for that is due
+/// from the last answer or the first post, so it can wait longer than a lease.
+bool Detector::is_only_slow(const Machine& machine) const {
+  const Gossip& gossip = machine.gossip;
+  if (gossip.first_contact_at == Instant::max() || machine.has_silent_member) return false;
+  const Instant in_doubt_since = std::max(gossip.answered_for, gossip.first_contact_at);
+  return environment_.now < in_doubt_since + timing::last_resort &&
+         liveness_gossip_.vouches_for(machine);
+}
+
 /// One cut may end hundreds of leases in a tick.
 void Detector::give_up_expired() {
   const Instant now = environment_.now;
@@ -457,7 +497,7 @@ void Detector::give_up_expired() {
     const Lease& lease = machine->lease;
     if (!lease.held() || !lease.expired(now) || machine->link.state == LinkState::lost) continue;
     liveness_gossip_.renew(*machine);
-    if (!lease.expired(now) || local_health_.excuses(*machine) ||
+    if (!lease.expired(now) || local_health_.excuses(*machine) || is_only_slow(*machine) ||
         has_time_to_answer(*machine, directory_, environment_)) {
       continue;
     }
@@ -483,6 +523,12 @@ void Detector::watch(Machine& machine) {
         may_stop_watching(machine, true)) {
       return machine.lease.stop();
     }
+  }
+  // No news of it has come, so the tables may show that it is alive.
+  if (directory_.is_large_job() && machine.link.state == LinkState::opening &&
+      machine.gossip.answered_for < started_at_ && machine.lease.age(now) >= timing::overdue_age &&
+      now - machine.gossip.forwarded_at >= news_lifetime && directory_.in_job(machine.id)) {
+    liveness_gossip_.start();
   }
   const bool watcher = machine.neighbour || machine.link.is_in_use();
   const Duration retry = lost ? lost_retry_interval.get() : machine.lease.retry_after(now, watcher);
@@ -531,7 +577,10 @@ void Detector::raise_suspicion(Machine& machine) {
              (!in_tables || (answers_others && !machine.accepts_hearsay()))) {
     // It may hold no lease on this machine, and so not know of the cut.
     news_flood_.tell_some_neighbours(
-        {.kind = wire::NoticeKind::introduce, .subject = machine.agent_id}, introducers);
+        {.kind = wire::NoticeKind::introduce,
+         .version = stamp_of(std::min(gossip.first_contact_at, environment_.now)),
+         .subject = machine.agent_id},
+        introducers);
   }
   if (in_tables && (answers_others || machine.departures.empty())) return;
   const bool news = !lost || environment_.now - gossip.expired_at <= news_after_loss;

@@ -31,8 +31,8 @@ class Detector {
   std::unique_ptr<Awakening> wake(Instant now) {
     return Awakening::begin(environment_, directory_, heartbeat_writer_, now);
   }
-  /// Sends the notices that have gathered.
-  void flush() { heartbeat_writer_.flush(); }
+  /// Sends the notices that have gathered, and the pongs that have been put off.
+  void flush();
 
   void ping(Machine& machine) { heartbeat_writer_.ping(machine); }
   /// A start that has not been met takes its machine's place once it answers.
@@ -107,6 +107,8 @@ class Detector {
   void look_at_if_unwatched(wire::MachineId id);
   void tick_gossip();
   [[nodiscard]] bool wants_early_renewal(const Machine& machine) const;
+  [[nodiscard]] std::uint32_t stamp_of(Instant time) const;
+  [[nodiscard]] bool is_only_slow(const Machine& machine) const;
   void give_up_expired();
   void watch(Machine& machine);
   void await_restarts(Machine& machine);
@@ -127,6 +129,8 @@ class Detector {
   LocalHealth local_health_{environment_};
   TokenBucket optional_pongs_;
   ReunionTurns reunion_turns_{directory_.self().id};
+  /// Each machine's latest, of those that have waited so long that a later one may follow at once.
+  std::map<wire::MachineId, wire::Heartbeat> stale_pings_;
   Instant started_at_ = environment_.now;
   std::size_t ticks_ = 0;
   std::size_t lost_ = 0;  ///< How many machines were lost at the last tick.

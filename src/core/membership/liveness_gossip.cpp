@@ -154,6 +154,11 @@ void LivenessGossip::renew(Machine& machine) const {
     machine.lease.confirm_by_hearsay(environment_.now, lease_start(machine.id));
 }
 
+bool LivenessGossip::vouches_for(const Machine& machine) const {
+  return machine.id.value < answered_at_.size() && machine.agent_id.original() &&
+         environment_.now < lease_start(machine.id) + lease_duration;
+}
+
 bool LivenessGossip::has_recent_entry(wire::MachineId id) const {
   return heartbeat_writer_.job_age() - answered_at_[id.value] < old_entry_age;
 }
@@ -190,14 +195,22 @@ void LivenessGossip::lease_the_unheard(bool is_last_tick) {
   }
 }
 
+/// A network may hold the first packets between two machines for seconds, so neighbours come first.
+wire::MachineId LivenessGossip::choose_partner() {
+  constexpr std::size_t one_stranger_in = 4;
+  const Machine& neighbour = *neighbours_[lots_() % neighbours_.size()];
+  if (lots_() % one_stranger_in != 0 && neighbour.lease.fresh(environment_.now))
+    return neighbour.id;
+  // An agent that has heard of nobody, as after a cut, may as well try anybody.
+  return partners_.empty() ? directory_.after_self(1 + lots_() % (directory_.job_size() - 1))
+                           : partners_[lots_() % partners_.size()];
+}
+
 void LivenessGossip::pull() {
   const Duration::rep due = (environment_.now - pulled_at_) / pull_interval;
   pulled_at_ += due * pull_interval;
   for (auto count = std::min(due, most_pulls_in_a_tick); count > 0; --count) {
-    // An agent that has heard of nobody, as after a cut, may as well try anybody.
-    const wire::AgentId& partner = directory_.agent_id_of(
-        partners_.empty() ? directory_.after_self(1 + lots_() % (directory_.job_size() - 1))
-                          : partners_[lots_() % partners_.size()]);
+    const wire::AgentId& partner = directory_.agent_id_of(choose_partner());
     heartbeat_writer_.send(partner.address, {.sender = directory_.self().agent_id,
                                              .wanted = partner.incarnation,
                                              .stamp = heartbeat_writer_.stamp(),

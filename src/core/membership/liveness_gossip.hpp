@@ -2,13 +2,14 @@
 // job has more suspects than each agent can ping for itself.
 //
 // Each agent keeps a table that says when each machine of the job last answered anybody's ping.
-// While gossip is on, the agent pulls the tables of two random machines in each tick, and keeps the
+// While gossip is on, the agent pulls the tables of two machines in each tick, and keeps the
 // later of each two entries. A recent entry takes the place of the agent's own ping, and no
 // suspicion needs to be flooded. So the traffic is the same however many machines fail, and a false
 // suspicion adds nothing to it.
 //
-// Hearsay only ever keeps a machine alive, and only one that this agent has no business with. A
-// table comes as the answer to a ping, so it crosses no path that is cut in either direction.
+// Hearsay only ever keeps a machine alive, and for long only one that this agent has no business
+// with. A table comes as the answer to a ping, so it crosses no path that is cut in either
+// direction.
 //
 //   off --> on, replacing floods --> on, beside floods --> off
 //                    ^-----------------------+       any agent's `start` prolongs it for all
@@ -42,6 +43,8 @@ class LivenessGossip {
 
   /// Renews the lease as far as the table allows, if hearsay will do for this machine.
   void renew(Machine& machine) const;
+  /// Whether a lease by hearsay would still hold.
+  [[nodiscard]] bool vouches_for(const Machine& machine) const;
   [[nodiscard]] bool has_recent_entry(wire::MachineId id) const;
 
   /// Takes a lease on each machine whose entry has grown old, and pulls tables. True at the tick in
@@ -55,6 +58,7 @@ class LivenessGossip {
   void enter(wire::MachineId id, Duration job_age, Duration rank_silence);
   [[nodiscard]] Instant lease_start(wire::MachineId id) const;
   void lease_the_unheard(bool is_last_tick);
+  wire::MachineId choose_partner();
   void pull();
 
   Environment& environment_;

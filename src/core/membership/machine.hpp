@@ -188,7 +188,10 @@ struct Gossip {
   Instant expired_at{-1h};
   Instant found_deaf_at{-1h};  ///< When it was given up for a later epoch, having answered nothing.
   Instant answered_for{-1h};   ///< When the latest ping that it has echoed was sent.
-  Instant doubted_us_at{-1h};  ///< When it last showed that it had been missing this machine.
+  Instant heard_at{-1h};       ///< Any datagram, which shows only one way to be open.
+  /// Of the first post between the two, at either end. A cut of the pair is timed from that.
+  Instant first_contact_at = Instant::max();
+  Instant doubted_us_at{-1h};   ///< When it last showed that it had been missing this machine.
   bool counted_silent = false;  ///< In the Neighbourhood.
   /// This agent has been asked something about it that only its own pong can settle.
   bool needs_own_pong = false;

@@ -214,7 +214,7 @@ void Puller::watch_lanes(Machine& machine, Route& route, Duration elapsed) {
   const Duration tried_for =
       std::min(route.stall.length, environment_.now - machine.link.connected_at);
   if (route.stall.length >= timing::longest_lane_stall) {
-    links_.give_up_stalled(machine, machine.link.epoch + 1);
+    links_.give_up(machine, Evidence::no_connection);
   } else if (machine.lease.fresh(environment_.now) &&
              tried_for >= std::max<Duration>(machine.time_to_mend(), brief_connection) &&
              route.stall.calls_for_redial()) {

@@ -37,8 +37,8 @@ void Network::send_datagram(Site from, const wire::NetworkAddress& to, ByteView 
   Random& random = timeline_.random;
   ++sites_[from].traffic.datagrams;
   sites_[from].traffic.datagram_bytes += bytes.size();
-  const Duration wait = charge_for_datagram(from);
   const Site site = ports_[to.port].site;
+  const Duration wait = charge_for_datagram(from) + hold(from, site);
   if (!outages_.passes(from, site)) return;
   if (random.percent(shape.loss))
     return note_absence(from, site, shape.latency + shape.jitter, true);
@@ -53,6 +53,16 @@ void Network::send_datagram(Site from, const wire::NetworkAddress& to, ByteView 
     timeline_.after(wait + delay,
                     [this, kept = std::move(datagram)]() mutable { arrive(std::move(kept)); });
   }
+}
+
+/// Returns how long a packet that is sent now has to wait for its path.
+Duration Network::hold(Site from, Site to) {
+  if (!shape.longest_hold) return {};
+  const Instant now = timeline_.now();
+  Path& path = paths_[{from, to}];
+  if (now - std::exchange(path.used_at, now) >= 30s)
+    path.opens_at = now + timeline_.random.between(0s, *shape.longest_hold);
+  return std::max(path.opens_at - now, Duration{});
 }
 
 /// Returns how long it takes until the site's processor has dealt with this datagram.
@@ -120,7 +130,8 @@ SocketHandle Network::make_sockets(const wire::NetworkAddress& from,
 }
 
 void Network::carry_once(const SocketHandle& socket, Segment segment, Action arrived) {
-  timeline_.after(shape.latency, [=, this, kept = std::move(segment), then = std::move(arrived)] {
+  const Duration delay = shape.latency + hold(socket->site, socket->other->site);
+  timeline_.after(delay, [=, this, kept = std::move(segment), then = std::move(arrived)] {
     if (outages_.passes(socket->site, socket->other->site) && !(drops && drops(*socket, kept)))
       then();
   });
@@ -130,6 +141,7 @@ void Network::knock(const wire::NetworkAddress& from, const wire::NetworkAddress
                     const wire::Greeting& greeting, Action answered) {
   const SocketHandle near = make_sockets(from, to);
   const SocketHandle far = other_end(near);
+  ++sites_[near->site].traffic.knocks;
   const Action arrive = [=, this, then = std::move(answered)] {
     Station* station = ports_[far->port].station;
     if (station == nullptr) return;
@@ -170,7 +182,7 @@ void Network::send(const SocketHandle& socket, Segment segment) {
   (bulk ? interface.traffic.bulk_bytes : interface.traffic.control_bytes) += length;
   interface.busy_until = std::max(interface.busy_until, timeline_.now()) +
                          Duration(1000 * length / shape.bytes_per_microsecond);
-  segment.due = interface.busy_until + flight_time();
+  segment.due = interface.busy_until + flight_time() + hold(socket->site, socket->other->site);
   if (shape.inward_bytes_per_microsecond != 0) {
     Instant& busy_until = sites_[socket->other->site].inward_busy_until;
     busy_until = std::max(busy_until, timeline_.now()) +

@@ -27,6 +27,9 @@ struct NetworkShape {
   /// A machine's processor takes this long to send a datagram, and as long to receive one.
   Duration datagram_cost{};
   std::size_t receive_queue = 256;  ///< Datagrams that find so many waiting for it are dropped.
+  /// As in an overlay network, a site that has not sent to another for half a minute has all its
+  /// packets for that one held, for up to this long. Paths are only watched while it is set.
+  std::optional<Duration> longest_hold;
 };
 
 struct Segment {
@@ -87,6 +90,7 @@ struct Traffic {
   std::uint64_t control_bytes = 0;
   std::uint64_t bulk_bytes = 0;
   std::uint64_t dials = 0;
+  std::uint64_t knocks = 0;
   std::uint64_t overflows = 0;  ///< Datagrams for this site that its receive queue had no room for.
 };
 
@@ -154,6 +158,12 @@ class Network {
     bool dropped = false;
   };
 
+  struct Path {
+    Instant used_at{-1h};
+    Instant opens_at;
+  };
+
+  Duration hold(Site from, Site to);
   Duration charge_for_datagram(Site site);
   void arrive(Datagram datagram);
   void serve_receive_queue(Site site);
@@ -172,6 +182,7 @@ class Network {
   std::vector<Port> ports_{1};  ///< Port 0 is nobody's.
   std::vector<Interface> sites_;
   std::map<std::pair<Site, Site>, std::vector<Absence>> absences_;  ///< The lower site is first.
+  std::map<std::pair<Site, Site>, Path> paths_;
 };
 
 }  // namespace orrery::sim
