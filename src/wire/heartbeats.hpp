@@ -17,6 +17,8 @@ inline constexpr Incarnation anybody{UINT64_MAX};
 /// arrived. An agent that has just woken answers such a ping before its timers have run.
 inline constexpr std::uint64_t leaseless_stamp = 1ULL << 63;
 
+inline constexpr TimeLimit waiting_unit = in_proportion(50ms);
+
 enum class GossipKind : std::uint8_t {
   none,
   request,  ///< Asks for the receiver's liveness table. It is a ping, but keeps no lease.
@@ -36,6 +38,7 @@ struct Heartbeat {
   std::uint16_t silence_ms = 0;     ///< The longest of any endpoint that is not among them.
   /// How many machines in a row, starting with the sender, have finished or are lost.
   std::uint16_t finished = 0;
+  /// If it does, 1 and the time for which it has waited, in `waiting_unit`.
   std::uint8_t wants_connection = 0;
   /// Not 0 if a count of `finished` may pass over a machine that still runs.
   std::uint8_t roll_call = 0;

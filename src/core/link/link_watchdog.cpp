@@ -152,12 +152,11 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
     link.knocks.note_answer(*knocked_at);
   const bool is_silent = machine.lease.suspect(now);
   // The other end may have a stall, and can't say so in time for the lull.
-  const bool is_in_doubt = link.stall.length + link.stall.missed >= Knocks::interval ||
+  const bool is_in_doubt = link.stall.age() >= Knocks::interval ||
                            link.black_hole.waited() >= Knocks::interval / 2 ||
                            (is_silent && links_.dials(machine));
   if (!is_in_doubt || !link.knocks.are_due(now)) return;
-  const bool is_urgent =
-      link.stall.length + link.stall.missed >= Knocks::late_start || link.black_hole.waited() > 0ns;
+  const bool is_urgent = link.stall.age() >= Knocks::late_start || link.black_hole.waited() > 0ns;
   if (links_.are_many() && (is_silent || !is_urgent || !link.knocks.take_turn(now))) return;
   const Duration round_trip = likely_round_trip(machine, directory_);
   if (is_silent && round_trip < shortest_trip_to_knock_in_silence) return;
@@ -166,14 +165,23 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
                              {.address = machine.agent_id.address,
                               .greeting = links_.greeting_for(machine, wire::Purpose::knock),
                               .at = now,
-                              .patience = at_most(300ms) + 3 * usual_wait / 2});
+                              .patience = at_most(300ms) + 3 * usual_wait / 2,
+                              .kernel_may_answer = links_.are_many()});
 }
 
 /// Errors may be waiting for a roster that has changed. And a path that passes nothing but knocks
 /// must not hang the stream, unless cuts explain that.
 bool LinkWatchdog::is_excused_by_knocks(const Machine& machine) const {
   const Link& link = machine.link;
-  return link.knocks.since_proof(environment_.now, links_.dials(machine)) < stall_limit &&
+  // Among many links, a busy dialler may be slow to call. It times a first connection from the same
+  // moment as this end, and one that has delivered all needs no successor.
+  const auto needs_no_call = [&] {
+    if (link.connection != ConnectionState::up)
+      return !link.greeted && environment_.now - machine.gossip.answered_for < link.stall.age();
+    return !environment_.network.carried_in_stream(machine.id).backs_off;
+  };
+  const bool is_own_proof = links_.dials(machine) || (links_.are_many() && needs_no_call());
+  return link.knocks.since_proof(environment_.now, is_own_proof) < stall_limit &&
          !link.knocks.are_overruled(environment_.now) &&
          !(link.state == LinkState::opening && machine.gossip.roster_changed) &&
          link.stall.unexplained() < timing::longest_lane_stall;

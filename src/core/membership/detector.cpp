@@ -216,7 +216,12 @@ void Detector::hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView
     answer(machine, heartbeat);
   }
   if (heartbeat.epoch != link.epoch) return;
-  const Instant roster_wanted_at = roster_wanted_since(machine);
+  Instant roster_wanted_at = roster_wanted_since(machine);
+  // The other end may leave the timing of a first connection to this one.
+  if (heartbeat.wants_connection > 1 && !link.greeted && link.state != LinkState::lost) {
+    const Duration waited = (heartbeat.wants_connection - 1) * wire::waiting_unit;
+    roster_wanted_at = std::min(roster_wanted_at, environment_.now - waited);
+  }
   if (const auto pinged_at = heartbeat_writer_.ping_time(heartbeat.pong))
     confirm(machine, *pinged_at, heartbeat, failures);
 

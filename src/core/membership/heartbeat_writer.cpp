@@ -66,6 +66,8 @@ Instant HeartbeatWriter::sending_time(const wire::Heartbeat& heartbeat) const {
 
 wire::Heartbeat HeartbeatWriter::heartbeat_for(const Machine& machine) const {
   const Link& link = machine.link;
+  const auto waited = static_cast<std::uint8_t>(
+      1 + std::min<Duration::rep>(link.stall.age() / wire::waiting_unit, UINT8_MAX - 1));
   return {.sender = directory_.self().agent_id,
           .wanted = machine.agent_id.incarnation,
           .job_age = job_age(),
@@ -73,7 +75,8 @@ wire::Heartbeat HeartbeatWriter::heartbeat_for(const Machine& machine) const {
           .connection = link.connection_number,
           .roster_changed = tidings.roster_changed,
           .finished = static_cast<std::uint16_t>(tidings.finished),
-          .wants_connection = link.wanted() && link.connection == ConnectionState::none,
+          .wants_connection =
+              link.wanted() && link.connection == ConnectionState::none ? waited : std::uint8_t{0},
           .roll_call = tidings.roll_call,
           .black_hole = link.ended_in_black_hole(),
           .job_status = tidings.job_status,

@@ -71,6 +71,7 @@ struct Stall {
   int quick_tries_left = 0;
   bool had_silence = false;
 
+  [[nodiscard]] Duration age() const { return length + missed; }
   /// For a tick, whose gap has `elapsed` in which the agent ran and `paused` in which it didn't.
   void lengthen(Instant now, Duration elapsed, Duration paused) {
     const Duration gap = now - std::max(began_at, now - elapsed - paused);

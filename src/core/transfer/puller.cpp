@@ -213,10 +213,12 @@ void Puller::watch_lanes(Machine& machine, Route& route, Duration elapsed) {
   // The stall may be older than the connection, which must get its own round trips.
   const Duration tried_for =
       std::min(route.stall.length, environment_.now - machine.link.connected_at);
+  // Among many links a slow sender is the likelier cause, and one that meets losses acts by itself.
+  const Duration least_try = links_.are_many() ? timing::last_resort.get() : brief_connection.get();
   if (route.stall.length >= timing::longest_lane_stall) {
     links_.give_up(machine, Evidence::no_connection);
   } else if (machine.lease.fresh(environment_.now) &&
-             tried_for >= std::max<Duration>(machine.time_to_mend(), brief_connection) &&
+             tried_for >= std::max<Duration>(machine.time_to_mend(), least_try) &&
              route.stall.calls_for_redial()) {
     links_.replace_stuck_lanes(machine);
   }
