@@ -133,8 +133,9 @@ class Agent final : core::Host {
   void record(std::size_t number, const wire::LedgerLine& line) override {
     if (ledger_) ledger_->write(number, line);
   }
-  void note_loss(const core::Loss& loss) override {
-    if (!finished_) warnings_.tell_of(loss, plan_.machine);
+  void note_loss(const core::Machine& machine, core::Evidence why,
+                 const core::Environment& at) override {
+    if (!finished_) warnings_.tell_of_loss(plan_.machine, machine, why, at);
   }
   void note_departure(wire::PeerId endpoint) override {
     if (owner_) owner_.tell_of_departure(endpoint);

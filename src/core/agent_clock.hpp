@@ -24,10 +24,6 @@ class AgentClock {
     woke_at_ = skipped_to_ = now + missing;
   }
   void note_tick(Instant previous, Instant now) {
-    if (now - previous >= longest_gap_ || now - longest_gap_at_ > error_deadline) {
-      longest_gap_ = now - previous;
-      longest_gap_at_ = now;
-    }
     if (now - std::max(previous, woke_at_) < least_pause) return;
     paused_at_ = previous;
     woke_at_ = now;
@@ -38,8 +34,6 @@ class AgentClock {
   /// The start and end of the latest pause.
   [[nodiscard]] Instant paused_at() const { return paused_at_; }
   [[nodiscard]] Instant woke_at() const { return woke_at_; }
-  /// Between two ticks, lately.
-  [[nodiscard]] Duration longest_gap() const { return longest_gap_; }
   /// Since when the input that is read now may have been waiting. Deadlines count from there.
   [[nodiscard]] Instant inputs_since(Instant now) const {
     return now - std::max(woke_at_, held_until_) < time_to_catch_up ? paused_at_ : now;
@@ -62,8 +56,6 @@ class AgentClock {
   Instant woke_at_{-1h};
   Instant held_until_{-1h};
   Instant skipped_to_{-1h};
-  Duration longest_gap_{};
-  Instant longest_gap_at_;
 };
 
 }  // namespace orrery::core

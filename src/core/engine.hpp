@@ -251,10 +251,6 @@ class Engine final : LinkObserver {
   [[nodiscard]] bool must_rejoin() const { return detector_.must_rejoin(); }
   /// Some machine can't tell that this start is later than another, and so ignores it.
   [[nodiscard]] bool is_doubted() const { return detector_.is_doubted(); }
-  /// A machine that has been lost because the path carries connections, but no datagrams.
-  [[nodiscard]] const std::optional<wire::AgentId>& deaf_to_datagrams() const {
-    return detector_.deaf_to_datagrams();
-  }
 
   Directory& directory() { return directory_; }
   Endpoints& endpoints() { return endpoints_; }

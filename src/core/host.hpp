@@ -4,7 +4,6 @@
 #pragma once
 
 #include "base/time.hpp"
-#include "core/link/loss.hpp"
 #include "core/session_id.hpp"
 #include "wire/frames.hpp"
 #include "wire/ledger.hpp"
@@ -13,6 +12,12 @@
 #include "wire/snapshot.hpp"
 
 namespace orrery::core {
+
+struct Environment;
+struct Machine;
+
+/// Why an agent gives a machine up.
+enum class Evidence : std::uint8_t { lease_ended, no_connection, black_hole, told, broken_stream };
 
 /// No method may call back into the core.
 class Host {
@@ -53,8 +58,8 @@ class Host {
   virtual void acquaint(SessionId /*session*/, const wire::PeerReport& /*report*/) {}
   /// The endpoint has begun to leave, or has died. No peer has been told yet.
   virtual void note_departure(wire::PeerId /*endpoint*/) {}
-  /// For a neighbour, or a machine with a link, that still had live members.
-  virtual void note_loss(const Loss& /*loss*/) {}
+  /// The machine is about to be given up.
+  virtual void note_loss(const Machine& /*machine*/, Evidence /*why*/, const Environment& /*at*/) {}
   /// The bytes at that place in the rank, if all are in its send pool, and otherwise none. The pool
   /// is the library's shared memory, so reading it never waits for the rank.
   virtual ByteView pooled(SessionId session, wire::Extent memory) = 0;

@@ -87,8 +87,7 @@ struct Knock {
   wire::NetworkAddress address;
   wire::Greeting greeting;
   Instant at;
-  Duration patience{};             ///< With a dial that is unheard.
-  bool kernel_may_answer = false;  ///< By its acknowledgement, however busy the agent there is.
+  Duration patience{};  ///< With a dial that is unheard.
 };
 
 /// These stay the same for as long as the network exists.
@@ -183,7 +182,7 @@ class Network {
   /// The other end takes it to `Engine::accept`. The network leaves out those that would only add
   /// to a queue.
   virtual void knock(wire::MachineId /*machine*/, const Knock& /*knock*/) {}
-  /// `Knock::at` of one that has been answered since this was last asked.
+  /// `Knock::at` of one that the machine's agent has answered since this was last asked.
   virtual std::optional<Instant> take_answered_knock(wire::MachineId /*machine*/) { return {}; }
   virtual Carried carried_in_stream(wire::MachineId /*machine*/) { return {}; }
   /// Whether the network has more than this much of the control stream still to carry there. If

@@ -51,6 +51,7 @@ Flow Flow::of(const Descriptor& socket) {
                         info.tcpi_snd_cwnd >= info.tcpi_snd_ssthresh &&
                         info.tcpi_rtt < 2 * std::uint64_t{info.tcpi_min_rtt},
           .repeated_packets = info.tcpi_total_retrans,
+          .acknowledged_ago = info.tcpi_last_ack_recv * 1ms,
           .round_trip = info.tcpi_rtt * 1us,
           .bytes_per_second = info.tcpi_delivery_rate};
 }

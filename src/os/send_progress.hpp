@@ -22,6 +22,7 @@ struct Flow {
   /// Bytes wait for a congestion window that losses keep small, while the path has no queue.
   bool is_cramped = false;
   std::uint32_t repeated_packets = 0;
+  Duration acknowledged_ago{};
   Duration round_trip{};
   std::uint64_t bytes_per_second = 0;  ///< Of the latest delivery that the kernel has timed.
 };

@@ -314,6 +314,11 @@ void widen_receive_window(const Descriptor& socket) {
   set_low_water_mark(socket, 1);
 }
 
+void set_keepalive(const Descriptor& socket, bool is_on) {
+  if (is_on) set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, is_on ? 1 : 0);
+}
+
 std::size_t segment_size(const Descriptor& socket) {
   int size = 0;
   socklen_t length = sizeof(size);

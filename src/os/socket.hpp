@@ -82,6 +82,9 @@ void set_low_water_mark(const Descriptor& socket, std::size_t bytes);
 /// buffer. That is only a limit, and takes no memory until bytes wait unread.
 void widen_receive_window(const Descriptor& socket);
 
+/// Whether the kernel asks the other one for an acknowledgement after each second of silence.
+void set_keepalive(const Descriptor& socket, bool is_on);
+
 /// The most that one packet of the connection carries.
 std::size_t segment_size(const Descriptor& socket);
 

@@ -9,33 +9,35 @@
 
 namespace orrery::agent {
 
-void EngineWarnings::tell_of(const core::Loss& loss, wire::MachineId self) {
+void EngineWarnings::tell_of_loss(wire::MachineId self, const core::Machine& machine,
+                                  core::Evidence why, const core::Environment& at) {
   constexpr std::size_t always_told = 4;
   constexpr std::array reasons{"its lease has ended", "no connection gets anything through",
                                "the path drops large packets", "it has given this one up",
                                "its stream is unusable"};
+  const core::Link& link = machine.link;
+  const bool is_news = link.wanted() || (machine.neighbour && link.is_unused());
+  if (!is_news || !machine.has_live_members()) return;
   if (++losses_ > always_told && !std::has_single_bit(losses_)) return;
-  const auto ago = [](std::optional<Duration> time) {
-    return time ? fmt::format("{} ms ago", *time / 1ms) : "never";
+  const auto ago = [&](Instant then) {
+    return then > Instant{-1h} ? fmt::format("{} ms ago", (at.now - then) / 1ms) : "never";
   };
+  const bool is_deaf =
+      link.greeted && machine.lease.ignored() && machine.gossip.answered_for == Instant{-1h};
   os::warn(fmt::format(
-      "machine {} gives up machine {} at {} (loss {}): {}; last datagram {}; last answered ping "
-      "sent {}, and {} since; {}, waiting for {} ms; longest own stall {} ms",
-      self.value, loss.agent.machine.value, os::to_string(loss.agent.address), losses_,
-      reasons.at(static_cast<std::size_t>(loss.evidence)), ago(loss.silent_for),
-      ago(loss.unanswered_for), loss.unanswered_pings,
-      loss.was_connected ? "stream connected" : "stream not connected",
-      loss.stream_stalled_for / 1ms, loss.own_pause / 1ms));
+      "machine {} gives up machine {} at {} (loss {}), as {}; last datagram: {}; last answered "
+      "ping: {}, and {} since; stream: {}, waiting {} ms; own last pause: {} ms, {}{}",
+      self.value, machine.id.value, os::to_string(machine.agent_id.address), losses_,
+      reasons.at(static_cast<std::size_t>(why)), ago(machine.gossip.heard_at),
+      ago(machine.gossip.answered_for), machine.lease.unanswered(),
+      link.is_connected_or_parked() ? "connected" : "not connected", link.stall.age() / 1ms,
+      (at.clock.woke_at() - at.clock.paused_at()) / 1ms, ago(at.clock.woke_at()),
+      is_deaf ? "; it has answered over TCP but never over UDP; a firewall must pass both, in both "
+                "directions, at each agent's port"
+              : ""));
 }
 
 void EngineWarnings::tick(const core::Engine& engine, wire::MachineId self) {
-  if (const auto& deaf = engine.deaf_to_datagrams();
-      deaf && !std::exchange(warned_of_firewall_, true)) {
-    os::warn(fmt::format(
-        "the agent at {} is given up, since it has answered over TCP but never over UDP; "
-        "a firewall must pass both, in both directions, at each agent's port",
-        os::to_string(deaf->address)));
-  }
   if (const auto successor = engine.successor();
       successor && !std::exchange(warned_of_successor_, true)) {
     os::warn(

@@ -8,12 +8,13 @@ namespace orrery::agent {
 class EngineWarnings {
  public:
   void tick(const core::Engine& engine, wire::MachineId self);
-  /// Past the first few, it tells of ever fewer.
-  void tell_of(const core::Loss& loss, wire::MachineId self);
+  /// Gives the evidence, by which a person can tell a dead machine from a slow one. Past the first
+  /// few losses, it tells of ever fewer.
+  void tell_of_loss(wire::MachineId self, const core::Machine& machine, core::Evidence why,
+                    const core::Environment& at);
 
  private:
   std::size_t losses_ = 0;
-  bool warned_of_firewall_ = false;
   bool warned_of_successor_ = false;
   bool warned_of_doubt_ = false;
 };

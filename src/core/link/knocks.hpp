@@ -19,19 +19,9 @@ class Knocks {
   /// Knocking begins at this age of a stall, and again when the last answer is as old.
   static constexpr TimeLimit interval = at_most(1s);
 
-  /// With many links, it begins at this age, and the knocks are this far apart.
-  static constexpr TimeLimit late_start = at_most(2s);
-  static constexpr TimeLimit spacing = at_most(400ms);
-
-  /// False if the last one is too recent for an agent with many links.
-  bool take_turn(Instant now) {
-    if (now - turn_at_ < spacing) return false;
-    turn_at_ = now;
-    return true;
-  }
   void note_answer(Instant knocked_at) { answered_for_ = std::max(answered_for_, knocked_at); }
   /// A knock or a dial of the other end has arrived.
-  void note_caller(Instant now) { called_at_ = now; }
+  void note_caller(Instant now) { called_at_ = std::max(called_at_, now); }
   /// For each tick in which an error can't wait for the stream, however open its path is.
   void overrule(Instant now) { overruled_at_ = now; }
 
@@ -50,7 +40,6 @@ class Knocks {
  private:
   Instant answered_for_{-1h};
   Instant called_at_{-1h};
-  Instant turn_at_{-1h};
   Instant overruled_at_{-1h};
 };
 

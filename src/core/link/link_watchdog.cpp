@@ -15,6 +15,8 @@ constexpr TimeLimit dial_patience = at_most(100ms);
 constexpr std::uint32_t ticks_before_trim = 40;
 /// With many links, an acknowledgement that nobody waits for gets this long to find a frame.
 constexpr std::uint32_t ticks_before_idle_acknowledgement = 3;
+/// With many links, the paths of those that have stalled are tried this often.
+constexpr TimeLimit turn_interval = at_most(500ms);
 /// On a longer link, a harmless cut needs all the time that a stall may last.
 constexpr TimeLimit longest_trip_for_rare_probes = at_most(100ms);
 /// On a shorter link, several sets of lanes can be tried within the deadline.
@@ -109,6 +111,8 @@ bool is_due_for_redial(Machine& machine, Instant now) {
 
 void LinkWatchdog::tick(Duration elapsed, Duration missed) {
   links_.give_turns();
+  is_turn_ = environment_.now - turn_at_ >= turn_interval;
+  if (is_turn_) turn_at_ = environment_.now;
   for (std::size_t index = 0; index < directory_.met().size(); ++index) {
     Machine& machine = *directory_.met()[index];
     Link& link = machine.link;
@@ -150,14 +154,19 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
   const Instant now = environment_.now;
   if (const auto knocked_at = environment_.network.take_answered_knock(machine.id))
     link.knocks.note_answer(*knocked_at);
+  if (is_turn_ && waits_only_for_agent(machine)) {
+    // The other kernel's acknowledgements take the place of knocks, so it is given more to answer.
+    link.knocks.note_answer(now - 3 * turn_interval);
+    link.knocks.note_caller(now - 3 * turn_interval);
+    return links_.owe_acknowledgement(machine, Urgency::awaited);
+  }
   const bool is_silent = machine.lease.suspect(now);
   // The other end may have a stall, and can't say so in time for the lull.
   const bool is_in_doubt = link.stall.age() >= Knocks::interval ||
                            link.black_hole.waited() >= Knocks::interval / 2 ||
                            (is_silent && links_.dials(machine));
   if (!is_in_doubt || !link.knocks.are_due(now)) return;
-  const bool is_urgent = link.stall.age() >= Knocks::late_start || link.black_hole.waited() > 0ns;
-  if (links_.are_many() && (is_silent || !is_urgent || !link.knocks.take_turn(now))) return;
+  if (links_.are_many() && (is_silent || !is_turn_)) return;
   const Duration round_trip = likely_round_trip(machine, directory_);
   if (is_silent && round_trip < shortest_trip_to_knock_in_silence) return;
   const Duration usual_wait = std::max(round_trip, machine.lease.round_trip_with_queues());
@@ -165,23 +174,14 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
                              {.address = machine.agent_id.address,
                               .greeting = links_.greeting_for(machine, wire::Purpose::knock),
                               .at = now,
-                              .patience = at_most(300ms) + 3 * usual_wait / 2,
-                              .kernel_may_answer = links_.are_many()});
+                              .patience = at_most(300ms) + 3 * usual_wait / 2});
 }
 
 /// Errors may be waiting for a roster that has changed. And a path that passes nothing but knocks
 /// must not hang the stream, unless cuts explain that.
 bool LinkWatchdog::is_excused_by_knocks(const Machine& machine) const {
   const Link& link = machine.link;
-  // Among many links, a busy dialler may be slow to call. It times a first connection from the same
-  // moment as this end, and one that has delivered all needs no successor.
-  const auto needs_no_call = [&] {
-    if (link.connection != ConnectionState::up)
-      return !link.greeted && environment_.now - machine.gossip.answered_for < link.stall.age();
-    return !environment_.network.carried_in_stream(machine.id).backs_off;
-  };
-  const bool is_own_proof = links_.dials(machine) || (links_.are_many() && needs_no_call());
-  return link.knocks.since_proof(environment_.now, is_own_proof) < stall_limit &&
+  return link.knocks.since_proof(environment_.now, links_.dials(machine)) < stall_limit &&
          !link.knocks.are_overruled(environment_.now) &&
          !(link.state == LinkState::opening && machine.gossip.roster_changed) &&
          link.stall.unexplained() < timing::longest_lane_stall;
@@ -307,14 +307,17 @@ void LinkWatchdog::time_stall(Machine& machine, Duration elapsed, Duration misse
   make_up_for_pause(machine, missed);
 }
 
-/// A connection on which nothing has been lost waits for an agent, and so would its replacement.
-bool LinkWatchdog::is_worth_replacing(const Machine& machine) {
+/// Among many links, neither a knock nor a new connection is tried then, as both would wait too.
+bool LinkWatchdog::waits_only_for_agent(const Machine& machine) {
   const Link& link = machine.link;
-  if (!links_.are_many() || link.stall.length >= stall_limit) return true;
-  if (link.stall.length == 0ns || link.connection == ConnectionState::none) return false;
-  return link.connection == ConnectionState::dialling
-             ? environment_.network.dial_is_unheard(machine.id)
-             : environment_.network.carried_in_stream(machine.id).backs_off;
+  if (!links_.are_many() || link.stall.age() < turn_interval) return false;
+  if (link.connection == ConnectionState::up)
+    return !environment_.network.carried_in_stream(machine.id).has_undelivered;
+  if (link.connection == ConnectionState::dialling)
+    return !environment_.network.dial_is_unheard(machine.id);
+  // A dialler that has been asked for a first connection times it from the same moment as this end.
+  return !link.greeted && !links_.dials(machine) &&
+         environment_.now - machine.gossip.answered_for <= link.stall.age();
 }
 
 /// After a cut, a stream backs off for longer than a lease. A fresh connection doesn't.
@@ -336,7 +339,8 @@ void LinkWatchdog::watch_progress(Machine& machine, Duration elapsed, Duration m
     observer_.link_needs_ping(machine);
   } else if (link.stream.overflows()) {
     links_.give_up(machine);
-  } else if ((is_worth_replacing(machine) && is_due_for_redial(machine, environment_.now)) ||
+  } else if ((!(link.stall.length < 2 * stall_limit && waits_only_for_agent(machine)) &&
+              is_due_for_redial(machine, environment_.now)) ||
              (dialling && dial_was_swallowed(machine))) {
     links_.disconnect(machine);
     links_.connect(machine);

@@ -30,13 +30,15 @@ class LinkWatchdog {
   bool stream_crawls(Machine& machine);
   void time_stall(Machine& machine, Duration elapsed, Duration missed);
   void watch_lanes(Machine& machine, Duration elapsed);
-  bool is_worth_replacing(const Machine& machine);
+  bool waits_only_for_agent(const Machine& machine);
   void watch_progress(Machine& machine, Duration elapsed, Duration missed);
 
   Environment& environment_;
   Directory& directory_;
   Links& links_;
   LinkObserver& observer_;
+  Instant turn_at_;
+  bool is_turn_ = false;
 };
 
 }  // namespace orrery::core

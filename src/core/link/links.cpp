@@ -97,7 +97,7 @@ void Links::hasten_errors_of_stop(Machine& machine, std::span<const FailureList:
 }
 
 void Links::give_up(Machine& machine, Evidence evidence, std::uint32_t next_epoch) {
-  report_loss(machine, evidence);
+  environment_.host.note_loss(machine, evidence, environment_);
   if (evidence == Evidence::black_hole) machine.link.epoch_after_black_hole = next_epoch;
   if (evidence == Evidence::black_hole || evidence == Evidence::no_connection)
     machine.link.epoch_after_stall = next_epoch;
@@ -107,23 +107,10 @@ void Links::give_up(Machine& machine, Evidence evidence, std::uint32_t next_epoc
 
 void Links::give_up(std::span<Machine* const> machines) {
   for (Machine* machine : machines) {
-    report_loss(*machine, Evidence::lease_ended);
+    environment_.host.note_loss(*machine, Evidence::lease_ended, environment_);
     end_epoch(*machine, machine->link.epoch + 1);
   }
   observer_.links_lost(machines, Cause::peer_unreachable);
-}
-
-void Links::report_loss(const Machine& machine, Evidence evidence) const {
-  const Link& link = machine.link;
-  const bool is_news = link.wanted() || (machine.neighbour && link.state != LinkState::lost);
-  if (!is_news || !machine.has_live_members()) return;
-  const auto since = [&](Instant then) {
-    return then > Instant{-1h} ? std::optional{environment_.now - then} : std::nullopt;
-  };
-  environment_.host.note_loss({machine.agent_id, evidence, since(machine.gossip.heard_at),
-                               since(machine.gossip.answered_for), machine.lease.unanswered(),
-                               link.is_connected_or_parked(), link.unacknowledged_for,
-                               environment_.clock.longest_gap()});
 }
 
 void Links::end_epoch(Machine& machine, std::uint32_t next_epoch) {

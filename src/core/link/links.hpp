@@ -180,7 +180,6 @@ class Links {
  private:
   [[nodiscard]] bool may_be_parked(const Machine& machine) const;
   void park(Machine& machine);
-  void report_loss(const Machine& machine, Evidence evidence) const;
   void end_epoch(Machine& machine, std::uint32_t next_epoch);
   void list_or_defer(Machine& machine);
   bool wakes_in_back_off(const Machine& machine);

@@ -507,9 +507,6 @@ void Detector::give_up_expired() {
       continue;
     }
     machine->gossip.expired_at = now;
-    if (machine->link.connection == ConnectionState::up &&
-        machine->gossip.answered_for < started_at_ && lease.ignored())
-      deaf_to_datagrams_ = machine->agent_id;
     expired.push_back(machine);
   }
   if (!expired.empty()) links_.give_up(expired);

@@ -70,11 +70,6 @@ class Detector {
   [[nodiscard]] bool must_rejoin() const { return incarnation_order_.must_rejoin(); }
   [[nodiscard]] bool is_doubted() const { return incarnation_order_.is_doubted(); }
 
-  /// The last machine that was lost without ever answering a ping, though it had a connection.
-  [[nodiscard]] const std::optional<wire::AgentId>& deaf_to_datagrams() const {
-    return deaf_to_datagrams_;
-  }
-
   void finish();
   [[nodiscard]] bool job_finished() const { return termination_.job_finished(); }
   bool exchange_farewells() { return termination_.exchange_farewells(); }
@@ -135,7 +130,6 @@ class Detector {
   std::size_t ticks_ = 0;
   std::size_t lost_ = 0;  ///< How many machines were lost at the last tick.
   bool isolated_ = false;
-  std::optional<wire::AgentId> deaf_to_datagrams_;
   Instant last_pause_made_up_for_{-1h};
 };
 

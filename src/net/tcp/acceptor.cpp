@@ -13,8 +13,8 @@ namespace {
 constexpr int callers_per_round = 16;
 /// A further try has had its round trip by then. The first is left to TCP.
 constexpr TimeLimit life_of_further_try = at_most(600ms);
-/// With so many under way, dials no longer insist, as each try takes a descriptor.
-constexpr std::size_t most_dials_to_insist = 256;
+/// A dial that waits for a busy agent has a keepalive answered within this.
+constexpr TimeLimit longest_quiet = at_most(1500ms);
 
 bool has_caller(const Descriptor& listener) {
   pollfd asked{.fd = listener.get(), .events = POLLIN};
@@ -34,6 +34,7 @@ bool Acceptor::dial(const wire::NetworkAddress& address, const wire::Greeting& g
   auto socket =
       os::dial_from(address_, address, errand.lane ? os::Traffic::slices : os::Traffic::messages);
   if (!socket) return false;
+  if (errand.is_control()) os::set_keepalive(*socket, true);
   Greeter greeter{std::move(*socket), os::Handshake::as_dialler(secret_, greeting), errand};
   if (errand.insists) greeter.insists_on = address;
   watch(++last_number_, greeter);
@@ -48,9 +49,10 @@ void Acceptor::cancel_dials(wire::MachineId machine) {
 bool Acceptor::dial_is_unheard(wire::MachineId machine) const {
   return std::ranges::any_of(dials_, [&](const auto& entry) {
     const Greeter& greeter = entry.second;
-    return greeter.errand->machine == machine && greeter.errand->is_control() &&
-           !greeter.insists_on && !greeter.is_further_try &&
-           os::Flow::of(greeter.socket).is_unheard;
+    if (greeter.errand->machine != machine || !greeter.errand->is_control()) return false;
+    const os::Flow flow = os::Flow::of(greeter.socket);
+    return !greeter.insists_on && !greeter.is_further_try &&
+           (flow.is_unheard || flow.acknowledged_ago > longest_quiet);
   });
 }
 
@@ -85,6 +87,7 @@ std::optional<Acceptor::Ended> Acceptor::advance(std::uint64_t number) {
     return std::nullopt;
   }
   poller_.ignore(greeter.socket);
+  if (greeter.errand && greeter.errand->is_control()) os::set_keepalive(greeter.socket, false);
   if (done) os::widen_receive_window(greeter.socket);
   Ended ended{done ? std::move(greeter.socket) : Descriptor{}, greeter.errand,
               greeter.handshake.greeting(), greeter.handshake.seed()};
@@ -106,7 +109,6 @@ void Acceptor::insist(Instant now) {
     return entry.second.is_further_try && now - entry.second.started_at > life_of_further_try;
   });
   for (auto& [number, first] : dials_) {
-    if (dials_.size() >= most_dials_to_insist) first.insists_on.reset();
     if (!first.insists_on) continue;
     auto socket = os::dial_from(address_, *first.insists_on);
     if (!socket) continue;

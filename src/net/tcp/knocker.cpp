@@ -32,7 +32,7 @@ void Knocker::knock(wire::MachineId machine, const core::Knock& knock) {
   poller_.watch(*socket, EPOLLOUT, {os::Source::knock, ++last_number_});
   tries_.emplace(last_number_, Try{machine, std::move(*socket),
                                    os::Handshake::as_dialler(secret_, knock.greeting), knock.at,
-                                   now, knock.patience, knock.kernel_may_answer});
+                                   now, knock.patience});
 }
 
 std::optional<Instant> Knocker::take_answer(wire::MachineId machine) {
@@ -58,13 +58,6 @@ void Knocker::advance(std::uint64_t number, Instant now) {
 }
 
 void Knocker::tick(Instant now) {
-  for (const auto& [number, each] : tries_) {
-    if (!each.kernel_may_answer || !each.sent_at) continue;
-    // A reset leaves nothing undelivered either.
-    const os::Flow flow = os::Flow::of(each.socket);
-    if (!flow.has_undelivered && flow.delivered > sizeof(wire::Greeting))
-      answers_[each.machine] = each.knocked_at;
-  }
   std::erase_if(tries_, [&](const auto& entry) {
     const Try& each = entry.second;
     return now >= (each.sent_at ? *each.sent_at + time_to_answer : each.dialled_at + each.patience);

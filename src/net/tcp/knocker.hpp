@@ -32,7 +32,6 @@ class Knocker {
     Instant knocked_at;  ///< By the core's clock.
     Instant dialled_at;
     Duration patience;
-    bool kernel_may_answer = false;
     std::optional<Instant> sent_at;
   };
 

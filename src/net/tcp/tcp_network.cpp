@@ -165,9 +165,7 @@ void TcpNetwork::disconnect(wire::MachineId machine) {
 
 void TcpNetwork::knock(wire::MachineId machine, const core::Knock& knock) {
   if (ticks_without_descriptors_ > 0 || has_given_up_lanes()) return;
-  core::Knock complete = knock;
-  complete.greeting = with_settings(knock.greeting);
-  knocker_.knock(machine, complete);
+  knocker_.knock(machine, {knock.address, with_settings(knock.greeting), knock.at, knock.patience});
 }
 
 bool TcpNetwork::large_packets_are_stuck(wire::MachineId machine) {

@@ -117,7 +117,7 @@ bool Agent::dial_is_unheard(wire::MachineId machine) {
 }
 
 void Agent::knock(wire::MachineId machine, const core::Knock& knock) {
-  world_.network.knock(agent_id().address, knock, [=, this] {
+  world_.network.knock(agent_id().address, knock.address, knock.greeting, [=, this] {
     when_awake([=, this] { answered_knocks_[machine] = knock.at; });
   });
 }

@@ -137,16 +137,16 @@ void Network::carry_once(const SocketHandle& socket, Segment segment, Action arr
   });
 }
 
-void Network::knock(const wire::NetworkAddress& from, const core::Knock& knock, Action answered) {
-  const SocketHandle near = make_sockets(from, knock.address);
+void Network::knock(const wire::NetworkAddress& from, const wire::NetworkAddress& to,
+                    const wire::Greeting& greeting, Action answered) {
+  const SocketHandle near = make_sockets(from, to);
   const SocketHandle far = other_end(near);
   ++sites_[near->site].traffic.knocks;
   const Action arrive = [=, this, then = std::move(answered)] {
     Station* station = ports_[far->port].station;
     if (station == nullptr) return;
-    if (knock.kernel_may_answer) carry_once(far, {Segment::Kind::hello}, then);
     station->when_awake([=, this] {
-      if (station->on_knock(knock.greeting)) carry_once(far, {Segment::Kind::hello}, then);
+      if (station->on_knock(greeting)) carry_once(far, {Segment::Kind::hello}, then);
     });
   };
   carry_once(near, {Segment::Kind::greeting}, [=, this] {

@@ -5,7 +5,6 @@
 #include <memory>
 #include <unordered_map>
 
-#include "core/network.hpp"
 #include "sim/world/outages.hpp"
 #include "wire/greeting.hpp"
 #include "wire/slices.hpp"
@@ -109,7 +108,8 @@ class Network {
   SocketHandle dial(Station& station, const wire::NetworkAddress& from,
                     const wire::NetworkAddress& to, const wire::Greeting& greeting);
   /// A handshake, one packet of full size and an answer, none of which is repeated.
-  void knock(const wire::NetworkAddress& from, const core::Knock& knock, Action answered);
+  void knock(const wire::NetworkAddress& from, const wire::NetworkAddress& to,
+             const wire::Greeting& greeting, Action answered);
   /// A handshake of TCP alone, which the kernel of a paused machine answers too.
   void call_host(const wire::NetworkAddress& from, const wire::NetworkAddress& to, Action answered);
   [[nodiscard]] std::size_t room(const Socket& socket) const {
