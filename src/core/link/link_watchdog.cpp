@@ -1,6 +1,5 @@
 #include "core/link/link_watchdog.hpp"
 
-#include "core/link/long_link.hpp"
 #include "core/membership/absence.hpp"
 
 namespace orrery::core {
@@ -74,7 +73,7 @@ bool has_stalled_too_long(const Machine& machine, const Directory& directory,
 bool has_had_its_time(const Machine& machine, Instant now) {
   const Link& link = machine.link;
   const Duration age = now - std::max(link.dialled_at, link.connected_at);
-  return (link.stall.had_silence && !has_long_link(machine)) ||
+  return (link.stall.had_silence && !machine.has_long_link()) ||
          std::min(age, link.stall.length) >= machine.time_to_mend();
 }
 
@@ -92,7 +91,7 @@ Duration patience_after_progress(const Machine& machine, Instant now) {
 /// after it.
 void make_up_for_pause(Machine& machine, Duration pause) {
   Stall& stall = machine.link.stall;
-  if (pause < least_stall || stall.missed < least_stall || has_long_link(machine)) return;
+  if (pause < least_stall || stall.missed < least_stall || machine.has_long_link()) return;
   const Duration earliest = stall.length + least_stall + 2 * machine.lease.round_trip();
   stall.next_redial = std::min(stall.next_redial, std::max(stall.next_redial - pause, earliest));
 }
@@ -100,7 +99,7 @@ void make_up_for_pause(Machine& machine, Duration pause) {
 /// True each time that the stall calls for a fresh connection.
 bool is_due_for_redial(Machine& machine, Instant now) {
   Stall& stall = machine.link.stall;
-  if (has_long_link(machine)) return has_had_its_time(machine, now) && stall.calls_for_redial();
+  if (machine.has_long_link()) return has_had_its_time(machine, now) && stall.calls_for_redial();
   const bool dialling = machine.link.connection == ConnectionState::dialling;
   return machine.lease.fresh(now) &&
          ((has_had_its_time(machine, now) && stall.calls_for_redial()) ||
@@ -154,7 +153,7 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
   const Instant now = environment_.now;
   if (const auto knocked_at = environment_.network.take_answered_knock(machine.id))
     link.knocks.note_answer(*knocked_at);
-  if (is_turn_ && waits_only_for_agent(machine)) {
+  if ((is_turn_ || link.connection != ConnectionState::up) && waits_only_for_agent(machine)) {
     // The other kernel's acknowledgements take the place of knocks, so it is given more to answer.
     link.knocks.note_answer(now - 3 * turn_interval);
     link.knocks.note_caller(now - 3 * turn_interval);
@@ -220,7 +219,7 @@ void LinkWatchdog::watch_lanes(Machine& machine, Duration elapsed) {
                stuck_for + std::min<Duration>(5 * machine.lease.round_trip(), at_most(2s)));
     links_.list(machine);
   }
-  if (has_long_link(machine) &&
+  if (machine.has_long_link() &&
       pad_early(machine, environment_.network.lanes_silent_for(machine.id), elapsed))
     links_.list(machine);
   if (stuck_for >= Stall::first_redial && machine.lease.fresh(environment_.now))
@@ -307,10 +306,11 @@ void LinkWatchdog::time_stall(Machine& machine, Duration elapsed, Duration misse
   make_up_for_pause(machine, missed);
 }
 
-/// Among many links, neither a knock nor a new connection is tried then, as both would wait too.
+/// Among many machines, neither a knock nor a new connection is tried then, as both would wait too.
 bool LinkWatchdog::waits_only_for_agent(const Machine& machine) {
   const Link& link = machine.link;
-  if (!links_.are_many() || link.stall.age() < turn_interval) return false;
+  if (link.stall.age() < turn_interval || !(links_.are_many() || directory_.is_large_job()))
+    return false;
   if (link.connection == ConnectionState::up)
     return !environment_.network.carried_in_stream(machine.id).has_undelivered;
   if (link.connection == ConnectionState::dialling)

@@ -1,7 +1,5 @@
 #include "core/link/links.hpp"
 
-#include "core/link/long_link.hpp"
-
 namespace orrery::core {
 namespace {
 
@@ -305,7 +303,7 @@ void Links::connect(Machine& machine) {
   number_connection(machine, machine.link.connection_number + 1);
   environment_.network.dial(machine.id, machine.agent_id.address,
                             greeting_for(machine, wire::Purpose::control),
-                            has_long_link(machine) && !are_many());
+                            machine.has_long_link() && !are_many());
 }
 
 void Links::disconnect(Machine& machine) {

@@ -1,7 +1,5 @@
 #include "core/membership/departure_news.hpp"
 
-#include "core/membership/tenure_notice.hpp"
-
 namespace orrery::core {
 namespace {
 

@@ -18,6 +18,13 @@
 
 namespace orrery::core {
 
+/// Tells of one run of further endpoints which have left.
+inline wire::Notice notice_of_tenure(SlotRange range, std::uint16_t tenure,
+                                     const wire::AgentId& subject) {
+  return {wire::NoticeKind::ended_tenures, 0, tenure,
+          std::uint32_t{range.last.value} << 16 | range.first.value, subject};
+}
+
 class Departures {
  public:
   static constexpr std::size_t slots_per_word = wire::departures_per_notice;

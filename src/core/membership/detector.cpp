@@ -4,7 +4,6 @@
 
 #include "core/membership/absence.hpp"
 #include "core/membership/failed_members.hpp"
-#include "core/membership/tenure_notice.hpp"
 
 namespace orrery::core {
 namespace {

@@ -263,6 +263,9 @@ struct Machine {
     const Duration most = std::clamp<Duration>(4 * lease.round_trip(), at_most(2s), at_most(4s));
     return std::min(10 * lease.round_trip_with_queues(), most);
   }
+  /// So long that a harmless cut leaves time for only one new connection. That is dialled on time
+  /// whether or not the machine is heard, and the network gets it through as soon as the cut ends.
+  [[nodiscard]] bool has_long_link() const { return lease.round_trip() >= at_most(280ms); }
   [[nodiscard]] bool is_silent(Instant now) const {
     return link.state == LinkState::lost || lease.suspect(now);
   }
