@@ -314,7 +314,8 @@ bool LinkWatchdog::waits_only_for_agent(const Machine& machine) {
   if (link.connection == ConnectionState::up)
     return !environment_.network.carried_in_stream(machine.id).has_undelivered;
   if (link.connection == ConnectionState::dialling)
-    return !environment_.network.dial_is_unheard(machine.id);
+    return !environment_.network.dial_is_unheard(machine.id) &&
+           !environment_.network.carried_in_stream(machine.id).backs_off;
   // A dialler that has been asked for a first connection times it from the same moment as this end.
   return !link.greeted && !links_.dials(machine) &&
          environment_.now - machine.gossip.answered_for <= link.stall.age();
@@ -333,14 +334,18 @@ void LinkWatchdog::watch_progress(Machine& machine, Duration elapsed, Duration m
     if (dialling || !is_brought_forward) next = dialling ? 0ns : Stall::first_redial.get();
     link.stall.note_silence();
   }
+  const auto is_spared = [&] {
+    if (link.stall.age() < turn_interval || link.stall.length >= 2 * stall_limit) return false;
+    if (link.connection != ConnectionState::up) return waits_only_for_agent(machine);
+    return links_.are_many() && !environment_.network.carried_in_stream(machine.id).backs_off;
+  };
   if (has_stalled_too_long(machine, directory_, environment_) && !is_excused_by_knocks(machine)) {
     links_.give_up(machine, Evidence::no_connection);
     // The other end may have no stall of its own, and then its errors wait for this heartbeat.
     observer_.link_needs_ping(machine);
   } else if (link.stream.overflows()) {
     links_.give_up(machine);
-  } else if ((!(link.stall.length < 2 * stall_limit && waits_only_for_agent(machine)) &&
-              is_due_for_redial(machine, environment_.now)) ||
+  } else if ((!is_spared() && is_due_for_redial(machine, environment_.now)) ||
              (dialling && dial_was_swallowed(machine))) {
     links_.disconnect(machine);
     links_.connect(machine);
