@@ -7,7 +7,6 @@
 #include "rank/api/errors.hpp"
 #include "rank/api/machine_pace.hpp"
 #include "rank/memory/page_check.hpp"
-#include "team/streaming_copy.hpp"
 #include "wire/team_note.hpp"
 
 namespace orrery::team {
@@ -195,7 +194,7 @@ Result<> Driver::save(Attempt& attempt, Label label, ConstBytes state) {
   }
 
   lock.unlock();
-  streaming_copy(state, (*shard)->bytes());
+  (*shard)->fill(state);
   if (!label.last) {
     attempt.shards.clear();
     attempt.restored.clear();

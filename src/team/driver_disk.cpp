@@ -4,7 +4,6 @@
 // none it is the other way round: a save goes to the keeper, and once it is on disk, the protocol
 // confirms an empty checkpoint of that step.
 #include "team/driver.hpp"
-#include "team/streaming_copy.hpp"
 #include "wire/identity.hpp"
 
 namespace orrery::team {
@@ -113,7 +112,7 @@ Result<> Driver::save_to_disk(Attempt& attempt, Label label, ConstBytes state, L
     staged.memory = std::move(*memory);
   }
   staged.header = {label.step, 0, state.size()};
-  streaming_copy(state, staged.bytes());
+  staged.fill(state);
   attempt.restored.clear();
   lock.lock();
 

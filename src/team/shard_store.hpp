@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/bytes.hpp"
+#include "base/streaming_copy.hpp"
 #include "orrery/orrery.hpp"
 #include "team/protocol/view.hpp"
 #include "team/shard_memory.hpp"
@@ -23,6 +24,9 @@ struct StoredShard {
 
   [[nodiscard]] Label label() const { return {header.step, header.last != 0}; }
   [[nodiscard]] std::span<std::byte> bytes() const { return memory.bytes().first(header.length); }
+  /// A long copy is stored past the caches, so the old bytes are never read. The C library does
+  /// that only beyond its share of the last cache, which can be hundreds of megabytes.
+  void fill(ByteView state) const { copy_for_other_cores(bytes().data(), state, 4 * mebibyte); }
 };
 
 /// Transfers and the application keep a shard's memory alive for as long as they use it.

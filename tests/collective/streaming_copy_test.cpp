@@ -1,4 +1,4 @@
-#include "core/collective/streaming_copy.hpp"
+#include "base/streaming_copy.hpp"
 
 #include <gtest/gtest.h>
 

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "team/streaming_copy.hpp"
-
 namespace orrery::team {
 namespace {
 
@@ -59,7 +57,7 @@ TEST(StreamingCopy, CopiesExactlyItsBytesAtAnyLengthAndAlignment) {
       std::vector<std::byte> expected(source.size());
       const ByteView bytes = ByteView(source).subspan(from, size);
       std::ranges::copy(bytes, expected.begin() + to);
-      streaming_copy(bytes, ByteSpan(target).subspan(to, size));
+      copy_for_other_cores(target.data() + to, bytes, 4 * mebibyte);
       EXPECT_TRUE(target == expected) << size << " bytes from " << from << " to " << to;
     }
   }

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/invariant.hpp"
-#include "core/collective/streaming_copy.hpp"
+#include "base/streaming_copy.hpp"
 
 namespace orrery::collective {
 

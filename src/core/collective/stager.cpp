@@ -3,7 +3,7 @@
 #include <atomic>
 #include <utility>
 
-#include "core/collective/streaming_copy.hpp"
+#include "base/streaming_copy.hpp"
 
 namespace orrery::collective {
 namespace {

@@ -11,13 +11,13 @@
 
 #include "base/bytes.hpp"
 
-namespace orrery::collective {
+namespace orrery {
 
-/// As with `copy_bytes`, a later release store publishes the bytes.
-inline void copy_for_other_cores(std::byte* target, ByteView source) {
+/// As with `copy_bytes`, a later release store publishes the bytes. A copy below 4 KB would gain
+/// less than the fence costs.
+inline void copy_for_other_cores(std::byte* target, ByteView source,
+                                 [[maybe_unused]] std::size_t shortest = 4 * kibibyte) {
 #if defined(__x86_64__)
-  // A shorter copy gains less than the fence costs.
-  constexpr std::size_t shortest = 4 * kibibyte;
   if (source.size() >= shortest) {
     std::size_t done = -reinterpret_cast<std::uintptr_t>(target) % cache_line_bytes;
     copy_bytes(target, source.first(done));
@@ -34,4 +34,4 @@ inline void copy_for_other_cores(std::byte* target, ByteView source) {
   copy_bytes(target, source);
 }
 
-}  // namespace orrery::collective
+}  // namespace orrery
