@@ -7,7 +7,6 @@
 #include <sys/ioctl.h>
 
 #include <csignal>
-#include <vector>
 
 #include "base/proc_files.hpp"
 #include "base/threads.hpp"

@@ -5,7 +5,6 @@
 
 #include <atomic>
 #include <string>
-#include <system_error>
 #include <thread>
 
 #include "base/time.hpp"

@@ -1,6 +1,5 @@
 #include "wire/team_recovery.hpp"
 
-#include <algorithm>
 #include <map>
 #include <set>
 

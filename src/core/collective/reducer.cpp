@@ -1,6 +1,5 @@
 #include "core/collective/reducer.hpp"
 
-#include <algorithm>
 #include <complex>
 #include <cstring>
 #include <functional>

@@ -1,7 +1,6 @@
 #include "core/membership/termination.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace orrery::core {
 namespace {

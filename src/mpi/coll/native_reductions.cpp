@@ -2,9 +2,7 @@
 //
 // A program's own operator may call MPI, so it must not run on a thread of Orrery's. With one of
 // those, Orrery's collective only moves the values, and MPI's call combines them.
-#include <algorithm>
 #include <cstring>
-#include <numeric>
 
 #include "mpi/coll/native.hpp"
 #include "mpi/coll/packing.hpp"

@@ -13,7 +13,6 @@
 #include <cstdlib>
 #include <cstring>
 #include <span>
-#include <utility>
 #include <vector>
 
 namespace orrery::mpi::hook {

@@ -1,7 +1,6 @@
 #include "mpi/osc/target.hpp"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/invariant.hpp"
 

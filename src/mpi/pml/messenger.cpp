@@ -1,7 +1,6 @@
 #include "mpi/pml/messenger.hpp"
 
 #include <algorithm>
-#include <array>
 
 #include "base/coarse_clock.hpp"
 #include "mpi/coll/block.hpp"

@@ -1,6 +1,5 @@
 #include "mpi/pml/payload.hpp"
 
-#include <algorithm>
 #include <cstdlib>
 
 #include "mpi/coll/block.hpp"
