@@ -1,4 +1,9 @@
-#include "mpi/coll/adapters.hpp"
+// The blocking collectives of an intracommunicator that stay with Open MPI's tuned algorithms.
+//
+// Where a rank's arguments would trip those, it passes others that describe the same bytes. The
+// messages stay as they were, so each rank decides alone, and an ordinary call is passed on as it
+// is.
+#include "mpi/coll/table.hpp"
 
 #include <algorithm>
 #include <climits>

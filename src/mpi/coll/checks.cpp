@@ -1,4 +1,8 @@
-#include "mpi/coll/checks.hpp"
+// Makes Open MPI's collectives tell of a loss, and of a member that has failed by itself.
+//
+// Some of them, such as MPI_Allgatherv, ignore the failure of their messages and report success.
+// And a new communicator's number is sought again for ever unless a collective refuses to start.
+#include "mpi/coll/component.hpp"
 
 // This needs the configuration that the header above has brought in.
 #include <ompi/mca/topo/base/base.h>

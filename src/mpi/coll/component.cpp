@@ -1,8 +1,6 @@
 // The component for collectives. It mends, replaces and checks those that Open MPI's own components
 // have chosen. Open MPI also calls it at the moments that are needed to guard its ports.
-#include "mpi/coll/checks.hpp"
-#include "mpi/coll/gather.hpp"
-#include "mpi/coll/ports.hpp"
+#include "mpi/coll/component.hpp"
 #include "mpi/coll/request.hpp"
 #include "mpi/coll/supervisor.hpp"
 #include "mpi/coll/table.hpp"

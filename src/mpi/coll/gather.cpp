@@ -1,4 +1,6 @@
-#include "mpi/coll/gather.hpp"
+// Open MPI's linear gathers end at the first part that is too long. The later ranks then wait for
+// ever, or their parts are left for the next gather. These take every part, and then fail.
+#include "mpi/coll/component.hpp"
 
 // This needs the configuration that the header above has brought in.
 #include <ompi/mca/coll/base/coll_tags.h>

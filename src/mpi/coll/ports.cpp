@@ -1,4 +1,8 @@
-#include "mpi/coll/ports.hpp"
+// Keeps other hosts away from the ports of Open MPI's TCP transport.
+//
+// That transport listens on every interface, believes any caller, and blocks its rank on one that
+// sends half a greeting. No setting changes that.
+#include "mpi/coll/component.hpp"
 
 #include <sys/socket.h>
 #include <unistd.h>
@@ -7,7 +11,6 @@
 #include <cstring>
 
 #include "mpi/coll/address_filter.hpp"
-#include "mpi/coll/tcp_greeting.hpp"
 #include "mpi/modex.hpp"
 #include "mpi/open_mpi.hpp"
 

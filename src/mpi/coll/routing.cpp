@@ -1,10 +1,12 @@
+// Chooses the calls of MPI's that become Orrery's collectives.
+//
 // A blocking call is routed where Orrery's collective is at least as fast. Short calls with a root,
 // and scans, are not: made of messages, they let a rank go on before all have entered. A call with
 // a request is routed wherever it can be, so that it advances without further calls.
 //
 // The members choose without a message, so a condition may use only what all of them agree on.
 // journal/mpi-collectives.md has the figures behind the lengths.
-#include "mpi/coll/routing.hpp"
+#include "mpi/coll/table.hpp"
 
 #include <numeric>
 #include <tuple>

@@ -1,12 +1,16 @@
+// Decides who does each collective of a communicator: Orrery's own algorithms, or Open MPI's.
+//
+// The members must choose alike without a message, and each knows only its own datatypes. So the
+// choice rests on the call, the kind of communicator, the length of a reduction,
+// and whether the operator is predefined.
+// journal/mpi-collectives.md has the reasons.
 #include "mpi/coll/table.hpp"
 
 #include <tuple>
 
-#include "mpi/coll/adapters.hpp"
 #include "mpi/coll/entries.hpp"
 #include "mpi/coll/inherited.hpp"
 #include "mpi/coll/reductions.hpp"
-#include "mpi/coll/routing.hpp"
 #include "mpi/op/operators.h"
 #include "mpi/pml/messenger.hpp"
 

@@ -1,16 +1,20 @@
-// Decides who does each collective of a communicator: Orrery's own algorithms, or Open MPI's.
-//
-// The members must choose alike without a message, and each knows only its own datatypes. So the
-// choice rests on the call, the kind of communicator, the length of a reduction,
-// and whether the operator is predefined.
-// journal/mpi-collectives.md has the reasons.
+// The steps that mend a communicator's table of collectives.
 #pragma once
 
 #include "mpi/coll/module.hpp"
 
 namespace orrery::mpi::coll {
 
+// table.cpp
 /// Comes after Open MPI's components have filled in the communicator's table.
 void mend_collectives(MPI_Comm comm, Module& module);
+
+// adapters.cpp
+/// Puts the adapters in the communicator's table. They call those in `Module::inherited`.
+void install_adapters(MPI_Comm comm);
+
+// routing.cpp
+/// The table is that of an intracommunicator over Orrery, and has been mended.
+void route_to_orrery(Table& table, Module& module);
 
 }  // namespace orrery::mpi::coll

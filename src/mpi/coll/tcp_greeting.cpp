@@ -1,4 +1,8 @@
-#include "mpi/coll/tcp_greeting.hpp"
+// Makes both ends of each connection of Open MPI's TCP transport prove that they are of this job.
+//
+// Each begins with a greeting: the sender's name, and a fixed word of 16 bytes. Only that goes
+// through `send` and `recv`. On its way the word is replaced by a proof.
+#include "mpi/coll/component.hpp"
 
 #include <netinet/in.h>
 #include <sys/socket.h>

@@ -41,8 +41,6 @@ int open_file(MPI_Comm comm, const char* /*name*/, int /*mode*/, opal_info_t* /*
   return OMPI_SUCCESS;
 }
 
-constexpr auto nothing = [](auto...) -> int { return OMPI_SUCCESS; };
-
 const mca_io_base_module_2_0_0_t opener{.io_module_file_open = open_file,
                                         .io_module_file_close = nothing};
 
@@ -60,11 +58,11 @@ extern "C" {
 [[gnu::visibility("default")]] mca_io_base_component_2_0_0_t mca_io_orrery_component{
     .io_version = {MCA_IO_BASE_VERSION_2_0_0, .mca_component_name = "orrery",
                    .mca_register_component_params = orrery::mpi::require_own_version},
-    .io_init_query = orrery::mpi::io::nothing,
+    .io_init_query = orrery::mpi::nothing,
     .io_file_query = orrery::mpi::io::offer_module,
-    .io_file_unquery = orrery::mpi::io::nothing,
+    .io_file_unquery = orrery::mpi::nothing,
     .io_delete_query = [](auto...) -> int { return OMPI_ERR_NOT_AVAILABLE; },
-    .io_delete_unquery = orrery::mpi::io::nothing,
-    .io_delete_select = orrery::mpi::io::nothing,
-    .io_register_datarep = orrery::mpi::io::nothing};
+    .io_delete_unquery = orrery::mpi::nothing,
+    .io_delete_select = orrery::mpi::nothing,
+    .io_register_datarep = orrery::mpi::nothing};
 }

@@ -6,11 +6,8 @@
 #include "mpi/modex.hpp"
 #include "mpi/pml/attached_buffer.hpp"
 #include "mpi/pml/calls.hpp"
-#include "mpi/pml/creation.hpp"
-#include "mpi/pml/farewell.hpp"
-#include "mpi/pml/final_fence.hpp"
+#include "mpi/pml/component.hpp"
 #include "mpi/pml/messenger.hpp"
-#include "mpi/pml/numbering_turn.hpp"
 #include "mpi/pml/redirection.hpp"
 #include "mpi/pml/reports.hpp"
 #include "mpi/pml/topologies.hpp"
@@ -73,8 +70,6 @@ int progress() {
   if (OMPI_MAJOR_VERSION >= 5) free_numbering_turn(Messenger::instance->failures());
   return Messenger::instance->progress();
 }
-
-constexpr auto nothing = [](auto...) -> int { return OMPI_SUCCESS; };
 
 mca_pml_base_module_t module{.pml_add_procs = add_processes,
                              .pml_del_procs = nothing,

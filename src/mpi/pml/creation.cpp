@@ -1,4 +1,9 @@
-#include "mpi/pml/creation.hpp"
+// MPI_Comm_create_group and MPI_Intercomm_create, in place of Open MPI's own.
+//
+// Those two make a communicator from messages that no collective covers, and a rank that meets an
+// error returns without a word to those that wait for it. No component can replace them, so they
+// are redirected. So are MPI_Comm_disconnect and MPI_File_close, for the sake of their errors.
+#include "mpi/pml/component.hpp"
 
 #include "mpi/pml/calls.hpp"
 

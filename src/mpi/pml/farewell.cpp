@@ -1,4 +1,5 @@
-#include "mpi/pml/farewell.hpp"
+// The ranks' meeting over Orrery in MPI_Finalize.
+#include "mpi/pml/component.hpp"
 
 #include "mpi/pml/calls.hpp"
 

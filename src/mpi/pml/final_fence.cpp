@@ -1,4 +1,5 @@
-#include "mpi/pml/final_fence.hpp"
+// MPI_Finalize has the ranks meet through the launcher, which waits for ever for a lost rank.
+#include "mpi/pml/component.hpp"
 
 #include "mpi/open_mpi.hpp"
 

@@ -1,4 +1,6 @@
-#include "mpi/pml/numbering_turn.hpp"
+// Open MPI lets one making of a communicator at a time look for a number. In version 5, a making
+// that fails amid that search keeps its turn, and later ones would wait for it for ever.
+#include "mpi/pml/component.hpp"
 
 #include <atomic>
 #include <mutex>

@@ -143,8 +143,6 @@ int close(ompio_file_t* state) {
   return OMPI_SUCCESS;
 }
 
-constexpr auto nothing = [](auto...) -> int { return OMPI_SUCCESS; };
-
 mca_sharedfp_base_module_t calls{
     .sharedfp_module_init = prepare,
     .sharedfp_module_finalize = nothing,
@@ -175,7 +173,7 @@ extern "C" {
 [[gnu::visibility("default")]] mca_sharedfp_base_component_t mca_sharedfp_orrery_component{
     .sharedfpm_version = {MCA_SHAREDFP_BASE_VERSION_2_0_0, .mca_component_name = "orrery",
                           .mca_register_component_params = orrery::mpi::require_own_version},
-    .sharedfpm_init_query = orrery::mpi::sharedfp::nothing,
+    .sharedfpm_init_query = orrery::mpi::nothing,
     .sharedfpm_file_query = orrery::mpi::sharedfp::offer_module,
-    .sharedfpm_file_unquery = orrery::mpi::sharedfp::nothing};
+    .sharedfpm_file_unquery = orrery::mpi::nothing};
 }

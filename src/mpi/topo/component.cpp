@@ -30,9 +30,7 @@ extern "C" {
 [[gnu::visibility("default")]] mca_topo_base_component_t mca_topo_orrery_component {
   .topoc_version = {MCA_TOPO_BASE_VERSION_2_2_0, .mca_component_name = "orrery",
                     .mca_register_component_params = orrery::mpi::require_own_version},
-  .topoc_init_query = [](bool /*progress_threads*/, bool /*threads*/) -> int {
-    return OMPI_SUCCESS;
-  },
+  .topoc_init_query = orrery::mpi::nothing,
 #if OMPI_MAJOR_VERSION < 5
   .topoc_comm_query = [](auto /*comm*/, auto... rest) { return orrery::mpi::offer_module(rest...); }
 #else
