@@ -12,8 +12,6 @@
 #include <ompi/runtime/mpiruntime.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <string_view>
 
 namespace orrery::mpi {
 namespace {
@@ -36,9 +34,7 @@ int close_component() {
 /// Otherwise only the root of MPI_Comm_spawn or its like is refused, and the rest wait for it. Open
 /// MPI's own parameter for this makes MPI_Finalize crash.
 void refuse_other_jobs() {
-  const char* setting = std::getenv("OMPI_MCA_coll_orrery_one_job");
-  const bool asked = setting != nullptr && std::string_view(setting) == "1";
-  if (asked || pml::Messenger::instance != nullptr) {
+  if (has_setting("OMPI_MCA_coll_orrery_one_job") || pml::Messenger::instance != nullptr) {
     ompi_mpi_dynamics_disable("Orrery can't start another job, or connect to one");
   }
 }

@@ -1,12 +1,10 @@
 // Open MPI's linear gathers end at the first part that is too long. The later ranks then wait for
 // ever, or their parts are left for the next gather. These take every part, and then fail.
 #include "mpi/coll/component.hpp"
+#include "mpi/version.hpp"
 
 // This needs the configuration that the header above has brought in.
 #include <ompi/mca/coll/base/coll_tags.h>
-
-#include <cstdlib>
-#include <string_view>
 
 #include "mpi/coll/layout.hpp"
 #include "mpi/coll/schedule.hpp"
@@ -55,17 +53,12 @@ int gather(const void* part, int part_count, MPI_Datatype part_type, void* all, 
   return schedule.finish();
 }
 
-bool is_set(const char* name, std::string_view value) {
-  const char* setting = std::getenv(name);
-  return setting != nullptr && setting == value;
-}
-
 mca_coll_base_module_gather_fn_t read_choice() {
   // Only Orrery limits what the root keeps of the ranks that run ahead.
   if (pml::Messenger::instance != nullptr) return gather<false>;
-  if (!is_set("OMPI_MCA_coll_tuned_use_dynamic_rules", "1")) return nullptr;
-  if (is_set("OMPI_MCA_coll_tuned_gather_algorithm", "linear_sync")) return gather<true>;
-  if (is_set("OMPI_MCA_coll_tuned_gather_algorithm", "basic_linear")) return gather<false>;
+  if (!has_setting("OMPI_MCA_coll_tuned_use_dynamic_rules", "1")) return nullptr;
+  if (has_setting("OMPI_MCA_coll_tuned_gather_algorithm", "linear_sync")) return gather<true>;
+  if (has_setting("OMPI_MCA_coll_tuned_gather_algorithm", "basic_linear")) return gather<false>;
   return nullptr;
 }
 
