@@ -1,0 +1,46 @@
+# Shortening the source
+
+New features needed room, so `src` was searched for code that could go with no behaviour, promise or speed lost. The aim was 1,200 lines. About 750 went. No mechanism did: each one that was tried either pays or keeps a promise.
+
+## What went
+
+| What | Lines, roughly |
+|---|---|
+| Twenty parts of the engine each declared, took and stored the same references. They now derive from `EnginePart` | 170 |
+| Several readers of `/proc`, and second copies of `LoadedLibrary` and of small helpers. `base/proc_files.hpp` is the one reader | 160 |
+| The provider wrote out each spelling of each transfer, such as `fi_send` and `fi_sendv` | 105 |
+| Second copies of the non-temporal copy, and of the reading of a component's setting | 60 |
+| Wrappers of the sanitizer's own macros, an unused lock, and unused includes | 65 |
+| Headers in `src/mpi` that declared a function or two each. This is only the frame of each file, and no logic | 190 |
+
+The simulation's verbose output for 60 seeds was the same before and after `EnginePart`, in all of its 117,450 lines.
+
+## Two speed rules, switched off together
+
+`Engine::take_shortcut` (48 lines) and `BacklogGrace` (61) were removed in two commits, and restored in the next two. The figures are the median ms that Larkspur adds to a step, for seeds 1 to 4, with the builds in turn.
+
+They are from four cores of a busy host. A run on a quiet machine was lost, as the candidate didn't compile. So they show a direction at best, and can't tell the two rules apart.
+
+| Machines x ranks | Workload | With both | With neither |
+|---|---|---|---|
+| 1 x 4 | 50 ms of compute | 68, 50, 54, 66 | 58, 53, 62, 60 |
+| 1 x 4 | `--halos 30000` | 133, 135, 148, 159 | 146, 168, 146, 154 |
+| 2 x 2 | `--halos 30000` | 302, 260, 263, 231 | 308, 267, 251, 269 |
+| 2 x 2, at 3 Gbit/s | `--halos 60000 --scale 0.25` | 286, 272, 275, 268 | 296, 267, 289, 280 |
+
+With many halos, the means are 3 to 7% worse without them. That is within the spread, but it agrees with [the earlier figures](switching-off-each-mechanism.md). Both stay.
+
+## What else was kept
+
+None of these was timed again. The reasons are argued, or come from earlier pages.
+
+- **Lanes for bursts of 32 to 64 KB.** The rule has eight lines, and applies only with eight lent cores, which were not to be had. It has gained 1 to 6%.
+- **`FirstUses`.** The choice that it makes is documented, and [it pays on cards that charge for a registration](choosing-a-protocol.md).
+- **Previews.** They could go if a rank gave credit only for memory that it holds. But the news of a loss can need 208 bytes for each message that is queued, so no fixed reserve covers it. What `docs/memory.md` promises to a rank that is out of memory would weaken.
+- **`Collector` as a purpose of `Pull`.** It has states and batches of its own, which would move into `Puller` and not go.
+- **`mpi/pml/redirection.cpp`, beside `mpi/detour.cpp`.** Only the first copes with breakpoints in a prologue, and with other processors.
+- **Fallbacks for old kernels.** All are for Linux 5.3 or later, which is supported.
+- **The doctor's own reader of `/proc/stat`.** A case replaces that file through `fopen64`.
+- **A macro for passing errors on.** It would save lines, and hide returns.
+
+Searches for unused functions and fields, and for similar functions, found next to nothing else. A much shorter source needs a decision to drop a feature.
