@@ -17,7 +17,7 @@ The simulation's verbose output for 60 seeds was the same before and after `Engi
 
 ## Two speed rules, switched off together
 
-`Engine::take_shortcut` (48 lines) and `BacklogGrace` (61) were removed in two commits, and restored in the next two. The figures are the median ms that Larkspur adds to a step, for seeds 1 to 4, with the builds in turn.
+`Engine::take_shortcut` (48 lines) and `BacklogGrace` (61) were removed in df980694 and b32367fd, and restored in the next two commits. The figures are the median ms that Larkspur adds to a step, for seeds 1 to 4, with the builds in turn.
 
 They are from four cores of a busy host. A run on a quiet machine was lost, as the candidate didn't compile. So they show a direction at best, and can't tell the two rules apart.
 
@@ -32,10 +32,10 @@ With many halos, the means are 3 to 7% worse without them. That is within the sp
 
 ## What else was kept
 
-None of these was timed again. The reasons are argued, or come from earlier pages.
+None of these was switched off. The reasons are argued, or come from earlier pages.
 
 - **Lanes for bursts of 32 to 64 KB.** The rule has eight lines, and applies only with eight lent cores, which were not to be had. It has gained 1 to 6%.
-- **`FirstUses`.** The choice that it makes is documented, and [it pays on cards that charge for a registration](choosing-a-protocol.md).
+- **`FirstUses`.** The choice that it makes is documented, and [it pays on cards that charge for a registration](choosing-a-protocol.md). Two sweeps of fresh buffers under `infiniband-100`, on four cores of a busy EPYC, again found no fixed choice that is safe: always pulling would be 1.50 and 1.12 of the best at 1 MB, and always copying 1.00 and 1.14 at 4 MB. On more cores, copying has been up to 1.66.
 - **Previews.** They could go if a rank gave credit only for memory that it holds. But the news of a loss can need 208 bytes for each message that is queued, so no fixed reserve covers it. What `docs/memory.md` promises to a rank that is out of memory would weaken.
 - **`Collector` as a purpose of `Pull`.** It has states and batches of its own, which would move into `Puller` and not go.
 - **`mpi/pml/redirection.cpp`, beside `mpi/detour.cpp`.** Only the first copes with breakpoints in a prologue, and with other processors.
