@@ -5,9 +5,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <barrier>
 #include <filesystem>
 #include <map>
 #include <string>
+#include <thread>
 
 #include "program.hpp"
 
@@ -428,6 +430,53 @@ void strided_messages() {
   check_first(count);
 }
 
+/// As in a task scheduler, a request is tested by another thread than has started it. Beside that,
+/// one thread waits for a receive that another cancels.
+void threads_that_share_requests() {
+  constexpr int threads = 3;
+  constexpr int window = 8;
+  std::array<std::array<MPI_Request, 2 * window>, threads> requests{};
+  std::array<std::array<Ints, 2 * window>, threads> buffers;
+  std::barrier all(threads);
+  const auto work = [&](int own) {
+    const int next = (own + 1) % threads;
+    for (int round = 0; round < 60; ++round) {
+      const int count = round % 10 == 9 ? 20'000 : 1 + round;
+      for (int place = 0; place < window; ++place) {
+        Ints& in = buffers[own][place] = Ints(count);
+        Ints& out = buffers[own][window + place] = numbered(count, round + own + place);
+        MPI_Irecv(in.data(), count, MPI_INT, partner(), own, world, &requests[own][place]);
+        (round % 2 == 0 ? MPI_Issend : MPI_Isend)(out.data(), count, MPI_INT, partner(), own, world,
+                                                  &requests[own][window + place]);
+      }
+      all.arrive_and_wait();
+      if (round % 3 == 0) MPI_Waitall(2 * window, requests[next].data(), MPI_STATUSES_IGNORE);
+      for (MPI_Request& request : requests[next]) {
+        for (int is_over = 0; is_over == 0;) MPI_Test(&request, &is_over, MPI_STATUS_IGNORE);
+      }
+      for (int place = 0; place < window; ++place)
+        CHECK(buffers[next][place] == numbered(count, round + next + place));
+      all.arrive_and_wait();
+    }
+  };
+  // It is persistent, so that its handle outlasts the wait.
+  MPI_Request vain = MPI_REQUEST_NULL;
+  MPI_Recv_init(nullptr, 0, MPI_INT, partner(), threads, world, &vain);
+  MPI_Start(&vain);
+  std::jthread waiter([copy = vain]() mutable {
+    MPI_Status status;
+    int is_cancelled = 0;
+    CHECK(MPI_Wait(&copy, &status) == MPI_SUCCESS);
+    CHECK(MPI_Test_cancelled(&status, &is_cancelled) == MPI_SUCCESS && is_cancelled != 0);
+  });
+  std::vector<std::jthread> workers;
+  for (int own = 0; own < threads; ++own) workers.emplace_back(work, own);
+  workers.clear();
+  MPI_Cancel(&vain);
+  waiter.join();
+  MPI_Request_free(&vain);
+}
+
 orrery_endpoint* job = nullptr;
 
 /// Neither library sees the other's messages, and MPI goes on after the program has left.
@@ -453,7 +502,7 @@ int main(int /*count*/, char** arguments) {
   const std::string name = arguments[1];
   if (name == "joined_before") CHECK(orrery_join(&job, nullptr) == ORRERY_OK);
   if (name == "sealed_code" && !seal_code()) return 77;
-  begin(false);
+  begin(name.starts_with("threads"));
   const std::map<std::string, void (*)()> cases{
       {"persistent_buffered_sends", persistent_buffered_sends},
       {"synchronous_sends_wait", synchronous_sends_wait},
@@ -469,6 +518,7 @@ int main(int /*count*/, char** arguments) {
       {"discarded_synchronous_sends", discarded_synchronous_sends},
       {"leftovers", leftovers},
       {"made_communicators", made_communicators},
+      {"threads_that_share_requests", threads_that_share_requests},
       {"huge_counts", huge_counts},
       {"joined_before", joined_too},
       {"joined_after", joined_too}};

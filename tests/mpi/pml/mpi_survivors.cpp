@@ -9,6 +9,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <thread>
 
 #include "program.hpp"
 
@@ -336,6 +337,27 @@ void use_file() {
   CHECK(open(&file) != MPI_SUCCESS);
 }
 
+/// Each thread trades messages with the victim on a communicator of its own, until that fails.
+void lose_victim_amid_threads() {
+  std::vector<std::jthread> threads;
+  const auto trade = [](MPI_Comm comm, int other) {
+    for (int number = 0, in = -1;; ++number) {
+      if (MPI_Sendrecv(&number, 1, MPI_INT, other, 0, &in, 1, MPI_INT, other, 0, comm,
+                       MPI_STATUS_IGNORE) != MPI_SUCCESS) {
+        return;
+      }
+      CHECK(in == number);
+    }
+  };
+  std::array<MPI_Comm, 3> comms{};
+  for (MPI_Comm& comm : comms) MPI_Comm_dup(world, &comm);
+  for (MPI_Comm comm : comms) {
+    if (rank >= victim - 1) threads.emplace_back(trade, comm, rank == victim ? rank - 1 : victim);
+  }
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  lose_victim();
+}
+
 int class_in_handler = MPI_SUCCESS;
 
 // NOLINTNEXTLINE(cert-dcl50-cpp, readability-non-const-parameter): MPI prescribes the signature.
@@ -370,6 +392,8 @@ int main(int count, char** arguments) {
     messages();
   } else if (name == "waits") {
     fail_every_wait();
+  } else if (name == "busy") {
+    lose_victim_amid_threads();
   } else if (name == "stranded") {
     strand_buffered_sends();
   } else if (name == "file") {
