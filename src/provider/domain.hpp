@@ -8,9 +8,9 @@
 #include <set>
 #include <thread>
 
+#include "base/spin_lock.hpp"
 #include "orrery/orrery.hpp"
 #include "provider/fabric.hpp"
-#include "rank/session/spin_lock.hpp"
 
 namespace orrery::provider {
 
@@ -23,7 +23,7 @@ using NativeEndpoint = std::shared_ptr<orrery::Endpoint>;
 /// It leaves when the target is closed, and the regions move to the next target's, with new keys.
 class Domain : public Object<fid_domain> {
  public:
-  using Lock = std::unique_lock<rank::SpinLock>;
+  using Lock = std::unique_lock<SpinLock>;
 
   Domain(Fabric& fabric, std::uint64_t capabilities, void* context);
 
@@ -64,7 +64,7 @@ class Domain : public Object<fid_domain> {
 
   Dependency<Fabric> fabric_;
   const std::uint64_t capabilities_;
-  rank::SpinLock lock_;
+  SpinLock lock_;
   std::atomic<int> urgent_waiters_ = 0;
   std::weak_ptr<orrery::Endpoint> region_owner_;
   std::set<MemoryRegion*> regions_;  ///< Those that are for peers.

@@ -1,15 +1,10 @@
 // A lock that costs nothing in a program that has asked MPI for no thread support.
-//
-// Threads that poll only try it, and would have it nearly all the time. So they stand back while
-// another thread needs it, and that one spins for a moment, since a wake-up takes far longer.
 #pragma once
 
-#include <algorithm>
-#include <atomic>
 #include <mutex>
 
 #include "base/bytes.hpp"
-#include "base/time.hpp"
+#include "base/spin_lock.hpp"
 #include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::pml {
@@ -18,52 +13,24 @@ namespace orrery::mpi::pml {
 class ThreadLock {
  public:
   bool try_lock() {
-    if (!is_needed_ || (waiters_.load(relaxed) == 0 && try_to_take())) return true;
-    if (!was_contended()) was_contended_.store(true, relaxed);
+    if (!is_needed_ || lock_.try_lock()) return true;
+    if (!was_contended()) was_contended_.store(true, std::memory_order_relaxed);
     return false;
   }
   void lock() {
-    if (!try_lock()) contend();
+    if (!try_lock()) lock_.lock();
   }
-  void unlock() {
-    if (!is_needed_) return;
-    is_held_.store(false, relaxed);
-    mutex_.unlock();
-  }
+  void unlock() { lock_.unlock(); }
 
   /// Whether two threads have ever wanted it at once.
-  [[nodiscard]] bool was_contended() const { return was_contended_.load(relaxed); }
+  [[nodiscard]] bool was_contended() const {
+    return was_contended_.load(std::memory_order_relaxed);
+  }
 
  private:
-  static constexpr auto relaxed = std::memory_order_relaxed;
-  /// A holder that takes longer has lost its core, or is waiting.
-  static constexpr Duration longest_spin = 100us;
-
-  bool try_to_take() {
-    if (is_held_.load(relaxed) || !mutex_.try_lock()) return false;
-    is_held_.store(true, relaxed);
-    return true;
-  }
-  [[gnu::noinline]] void contend() {
-    waiters_.fetch_add(1, relaxed);
-    const Instant end = Clock::now() + longest_spin;
-    for (unsigned pauses = 4; !try_to_take(); pauses = std::min(2 * pauses, 64U)) {
-      if (Clock::now() >= end) {
-        mutex_.lock();
-        is_held_.store(true, relaxed);
-        break;
-      }
-      // Ever longer, so that a thread in a burst of posts keeps the data in its cache.
-      for (unsigned pause = 0; pause < pauses; ++pause) spin_pause();
-    }
-    waiters_.fetch_sub(1, relaxed);
-  }
-
   const bool is_needed_ = opal_using_threads();
   std::atomic<bool> was_contended_ = false;
-  alignas(cache_line_bytes) std::atomic<bool> is_held_ = false;  ///< A hint, for those that spin.
-  std::atomic<unsigned> waiters_ = 0;
-  std::mutex mutex_;
+  alignas(cache_line_bytes) SpinLock lock_;
 };
 
 }  // namespace orrery::mpi::pml

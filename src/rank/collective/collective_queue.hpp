@@ -3,10 +3,10 @@
 #include <memory>
 #include <vector>
 
+#include "base/spin_lock.hpp"
 #include "core/collective/signature.hpp"
 #include "rank/collective/detached_request.hpp"
 #include "rank/collective/segment_table.hpp"
-#include "rank/session/spin_lock.hpp"
 #include "rank/session/task.hpp"
 
 namespace orrery::rank {

@@ -3,8 +3,8 @@
 #include <array>
 #include <memory>
 
+#include "base/spin_lock.hpp"
 #include "core/collective/call.hpp"
-#include "rank/session/spin_lock.hpp"
 
 namespace orrery::rank {
 

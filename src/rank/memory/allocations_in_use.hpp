@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
-#include "rank/session/spin_lock.hpp"
+#include "base/spin_lock.hpp"
 
 namespace orrery::rank {
 

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "base/rebinding.hpp"
-#include "rank/session/spin_lock.hpp"
+#include "base/spin_lock.hpp"
 
 namespace orrery::rank {
 namespace {

@@ -426,6 +426,8 @@ class Session final : ReportSink, TaskSink {
   SendPool send_pool_;
   /// The blocks of the pool that receivers have accepted, and may still be reading.
   std::array<std::pair<ByteView, core::PairOffer>, 8> accepted_blocks_;
+  std::optional<std::thread::id> last_offerer_;
+  bool has_several_offerers_ = false;
   const Protocol protocol_;  ///< For operations that have no wish of their own.
   Arena& arena_;
   AllocationHolds holds_{arena_};

@@ -3,8 +3,8 @@
 
 #include <utility>
 
+#include "base/spin_lock.hpp"
 #include "ipc/channel.hpp"
-#include "rank/session/spin_lock.hpp"
 
 namespace orrery::rank {
 

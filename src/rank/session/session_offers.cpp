@@ -1,4 +1,6 @@
 // Offers a synchronous or a long message to a neighbour, as core/match/pair_offer.hpp describes.
+#include <absl/cleanup/cleanup.h>
+
 #include "rank/memory/page_check.hpp"
 #include "rank/session/post_patience.hpp"
 #include "rank/session/session.hpp"
@@ -9,6 +11,9 @@ namespace orrery::rank {
 using core::PairOffer;
 using core::PairSender;
 using wire::PairRecord;
+
+/// The threads of a rank are so far apart, and the way through the agent costs them as much.
+constexpr Duration patience_with_threads = 200us;
 
 /// A bad or a slow page of the source would be blamed on the receive, so that is looked at first.
 bool Session::copy_to_itself(const Intent& intent, const wire::SendCommand& command,
@@ -96,7 +101,16 @@ std::optional<PairOffer> Session::negotiate(Lock& held, const Intent& intent,
                                             ByteView payload) {
   const auto copy = [](std::byte* target, ByteView source) { return copy_buffer(target, source); };
   const std::size_t copied = kind == PairRecord::enquiry ? 0 : command.buffer.length;
-  PostPatience for_answer(PairSender::patience_with_offer(copied), waits_.layout());
+  const std::thread::id thread = std::this_thread::get_id();
+  if (std::exchange(last_offerer_, thread).value_or(thread) != thread) has_several_offerers_ = true;
+  const bool has_threads = has_several_offerers_ && !test_policy.overlaps();
+  const Duration patience =
+      PairSender::patience_with_offer(copied) + (has_threads ? patience_with_threads : 0us);
+  // A long burst of offers would otherwise pass for compute.
+  const absl::Cleanup count_wait = [start = has_threads ? Clock::now() : Instant{}] {
+    if (start != Instant{}) test_policy.note_wait(start, Clock::now());
+  };
+  PostPatience for_answer(patience, waits_.layout());
   std::optional<PostPatience> for_receive;
   while (may_use_ring(intent, command) &&
          intent.members->table.peer_of(intent.peer) == command.peer) {
@@ -106,6 +120,8 @@ std::optional<PairOffer> Session::negotiate(Lock& held, const Intent& intent,
     held.unlock();
     if (!offer) {
       waits_.pause();
+      // A thread that has the ring gets on faster if the lock's data stays in its cache.
+      for (int pause = 0; has_threads && pause < 100; ++pause) spin_pause();
       held.lock();
       progress_.drain();
       if (!for_answer.lasts(reports_.pairs() != nullptr &&
@@ -129,7 +145,7 @@ std::optional<PairOffer> Session::negotiate(Lock& held, const Intent& intent,
     held.lock();
     if (reports_.pairs() != nullptr) reports_.pairs()->sender().end_offer(*offer);
     if (verdict == PairOffer::Verdict::accepted) return offer;
-    if (!for_receive) for_receive.emplace(PairSender::patience_with_offer(copied));
+    if (!for_receive) for_receive.emplace(patience);
     if (verdict != PairOffer::Verdict::declined || !for_receive->lasts(false)) break;
   }
   return std::nullopt;

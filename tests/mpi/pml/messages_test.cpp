@@ -35,7 +35,8 @@ INSTANTIATE_TEST_SUITE_P(, MpiCorner,
                                 "reused_numbers", "freed_requests", "leftovers", "joined_before",
                                 "joined_after", "made_communicators", "topologies",
                                 "shared_pointers", "discarded_synchronous_sends",
-                                "cancelled_unwanted_sends", "strided_messages", "threads_that_share_requests"),
+                                "cancelled_unwanted_sends", "strided_messages",
+                                "threads_that_share_requests"),
                          [](const auto& test) { return test.param; });
 
 void expect_made_on_both_transports(const char* name) {
@@ -147,7 +148,8 @@ INSTANTIATE_TEST_SUITE_P(, MpiSurvivors,
                                 Words{"inter_allgather", "killed"}, Words{"absent", "killed"},
                                 Words{"leader0", "killed"}, Words{"leader1", "killed"},
                                 Words{"absent_leader0", "killed"}, Words{"file", "killed"},
-                                Words{"busy", "killed", "threads"}, Words{"waits", "killed"}, Words{"waits", "killed", "threads"}),
+                                Words{"busy", "killed", "threads"}, Words{"waits", "killed"},
+                                Words{"waits", "killed", "threads"}),
                          [](const auto& test) {
                            return fmt::to_string(fmt::join(test.param, "_"));
                          });

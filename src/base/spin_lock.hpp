@@ -5,16 +5,17 @@
 
 #include "base/time.hpp"
 
-namespace orrery::rank {
+namespace orrery {
 
 /// For sections of some nanoseconds. Unlocking is a plain store, which halves what a mutex costs.
 /// Nobody is woken, so a waiter backs off: it spins, then yields, then naps, which lets a holder
-/// of lower priority run.
+/// of lower priority run. Threads that poll only try it, and would have it nearly all the time, so
+/// they stand back for a waiter.
 class SpinLock {
  public:
-  bool try_lock() { return !held_.exchange(true, std::memory_order_acquire); }
+  bool try_lock() { return !is_wanted_.load(std::memory_order_relaxed) && !is_held() && take(); }
   void lock() {
-    if (!try_lock()) [[unlikely]] {
+    if (!take()) [[unlikely]] {
       contend();
     }
   }
@@ -23,8 +24,11 @@ class SpinLock {
   [[nodiscard]] bool is_held() const { return held_.load(std::memory_order_relaxed); }
 
  private:
+  bool take() { return !held_.exchange(true, std::memory_order_acquire); }
   [[gnu::noinline]] void contend() {
-    for (unsigned attempt = 0; held_.load(std::memory_order_relaxed) || !try_lock(); ++attempt) {
+    for (unsigned attempt = 0; is_held() || !take(); ++attempt) {
+      if (!is_wanted_.load(std::memory_order_relaxed))
+        is_wanted_.store(true, std::memory_order_relaxed);
       if (attempt < 8) {
         // Ever longer, so that a thread in a burst of posts keeps the lock's data in its cache.
         for (unsigned pause = 0; pause < 4U << attempt; ++pause) spin_pause();
@@ -34,9 +38,11 @@ class SpinLock {
         std::this_thread::sleep_for(20us);
       }
     }
+    is_wanted_.store(false, std::memory_order_relaxed);
   }
 
   std::atomic<bool> held_ = false;
+  std::atomic<bool> is_wanted_ = false;
 };
 
-}  // namespace orrery::rank
+}  // namespace orrery
