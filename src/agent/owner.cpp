@@ -1,8 +1,6 @@
 #include "agent/owner.hpp"
 
-#include <linux/sockios.h>
 #include <poll.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/error_deadline.hpp"
@@ -13,11 +11,6 @@ namespace {
 
 /// An owner hears from its agent this often.
 constexpr TimeLimit pulse_interval = at_most(250ms);
-
-bool has_unread_packets(const Descriptor& socket) {
-  int bytes = 0;
-  return ::ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
-}
 
 }  // namespace
 
@@ -82,7 +75,7 @@ void Owner::tell_of_ending_so_far() {
 
 /// Pulses for an owner that is paused must not take the room of the last packet.
 void Owner::pulse(Instant now) {
-  if (now - pulsed_at_ < pulse_interval || has_unread_packets(socket_)) return;
+  if (now - pulsed_at_ < pulse_interval || os::undelivered_bytes(socket_) > 0U) return;
   send(wire::Pulse{now});
   pulsed_at_ = now;
 }

@@ -1,14 +1,13 @@
 #include "agent/sessions.hpp"
 
-#include <linux/sockios.h>
 #include <poll.h>
-#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 
 #include "base/control_groups.hpp"
 #include "base/prefetch.hpp"
 #include "ipc/local_socket.hpp"
+#include "os/socket.hpp"
 
 namespace orrery::agent {
 namespace {
@@ -51,8 +50,7 @@ std::size_t threads_for_couriers(std::size_t ranks) {
 
 /// The kernel charges a short packet with over 512 bytes, so this errs upwards.
 std::size_t unread_packets(const Descriptor& socket) {
-  int bytes = 0;
-  return ::ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 ? static_cast<std::size_t>(bytes) / 512 : 0;
+  return os::undelivered_bytes(socket).value_or(0) / 512;
 }
 
 bool has_address_space_limit() {

@@ -1,10 +1,8 @@
 #include "os/send_progress.hpp"
 
 // The C library's own tcp_info lacks the newer fields, and its header clashes with this one.
-#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cstddef>
@@ -17,7 +15,7 @@ namespace orrery::os {
 namespace {
 
 /// Heartbeats can be this long, so a path that drops less is simply broken.
-constexpr int small_packet_bytes = 1200;
+constexpr std::size_t small_packet_bytes = 1200;
 /// TCP_SYN_SENT and TCP_CLOSE, which only the C library's header names.
 constexpr int dialling_state = 2;
 constexpr int closed_state = 7;
@@ -75,13 +73,12 @@ void LossWatch::sample(const Descriptor& socket, const Flow& flow) {
 
 void SendProgress::add(const Descriptor& socket) {
   const auto found = info_of(socket);
-  int undelivered_bytes = 0;
-  if (!found || ::ioctl(socket.get(), SIOCOUTQ, &undelivered_bytes) != 0) return;
+  if (!found) return;
   const tcp_info& info = *found;
   any_has_delivered_ |= info.tcpi_bytes_acked > small_packet_bytes;
   // A connection that has been reset still counts its undelivered bytes, but tries no more.
   if (info.tcpi_state == closed_state) return;
-  if (undelivered_bytes <= small_packet_bytes || info.tcpi_snd_wnd == 0) return;
+  if (undelivered_bytes(socket) <= small_packet_bytes || info.tcpi_snd_wnd == 0) return;
   const bool lost_on_the_way = info.tcpi_backoff > 0;
   const bool refused_by_this_host = info.tcpi_unacked == 0;
   repeats_large_packet_ |= lost_on_the_way || refused_by_this_host;

@@ -2,9 +2,11 @@
 
 #include <arpa/inet.h>
 #include <linux/filter.h>
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <charconv>
@@ -324,6 +326,11 @@ std::size_t segment_size(const Descriptor& socket) {
   socklen_t length = sizeof(size);
   ::getsockopt(socket.get(), IPPROTO_TCP, TCP_MAXSEG, &size, &length);
   return size;
+}
+
+std::optional<std::size_t> undelivered_bytes(const Descriptor& socket) {
+  int bytes = 0;
+  return ::ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 ? std::optional{bytes} : std::nullopt;
 }
 
 void abort_on_close(const Descriptor& socket) {

@@ -88,6 +88,9 @@ void set_keepalive(const Descriptor& socket, bool is_on);
 /// The most that one packet of the connection carries.
 std::size_t segment_size(const Descriptor& socket);
 
+/// What has been sent, and is not yet acknowledged, or for a local socket not yet read.
+std::optional<std::size_t> undelivered_bytes(const Descriptor& socket);
+
 /// Has closing reset the connection, rather than go on sending.
 void abort_on_close(const Descriptor& socket);
 

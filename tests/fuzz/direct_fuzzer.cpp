@@ -33,6 +33,7 @@ struct Sockets final : core::DirectSockets {
     incoming.drop_front(length);
     return length;
   }
+  bool is_behind(std::size_t /*place*/) override { return most_at_once % 2 == 0; }
   core::DirectPlaces take_arrivals() override { return 1; }
 
   ByteQueue incoming;

@@ -147,7 +147,9 @@ std::size_t DirectConnection::poll(Instant now, std::size_t most) {
     const Duration for_bytes = patience_for_bytes(parts_.policy, kept_.back().context);
     if (now - *awaited_since_ > patience + opened_.round_trip + for_bytes) {
       parts_.policy.note_lateness();
-      give_up_waiting();
+      awaited_since_ = now;
+      // A repeat would only queue behind it. If the link is stuck, the ticks find that out.
+      if (!stream_.waits_for_link()) give_up_waiting();
     }
   }
   // A record that has to wait may still have brought an acknowledgement, or call for an answer.

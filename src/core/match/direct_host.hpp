@@ -19,6 +19,8 @@ class DirectSockets {
   /// How many bytes have moved, or nothing if the connection has ended.
   virtual std::optional<std::size_t> send(std::size_t place, ByteView head, ByteView tail) = 0;
   virtual std::optional<std::size_t> receive(std::size_t place, ByteSpan room) = 0;
+  /// Whether the network has yet to deliver more than one packet, whose answer TCP may put off.
+  virtual bool is_behind(std::size_t place) = 0;
   /// At least those at which something has arrived since the last call.
   virtual DirectPlaces take_arrivals() = 0;
 

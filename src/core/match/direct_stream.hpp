@@ -38,6 +38,10 @@ class DirectStream {
     if (!unsent_.empty()) send_with({});
   }
 
+  /// Whether the link is still carrying a long record, in either direction.
+  [[nodiscard]] bool waits_for_link() const {
+    return (!front_ && read_end_ > read_start_) || sockets_.is_behind(place_);
+  }
   /// The socket may have more to read.
   void note_arrival() { may_have_more_ = true; }
   /// The next record, if it is whole and sound. It reads the socket if need be.

@@ -1,8 +1,6 @@
 #include "net/tcp/tcp_network.hpp"
 
-#include <linux/sockios.h>
 #include <sys/eventfd.h>
-#include <sys/ioctl.h>
 
 #include "os/warnings.hpp"
 
@@ -176,9 +174,7 @@ bool TcpNetwork::large_packets_are_stuck(wire::MachineId machine) {
 }
 
 bool TcpNetwork::link_is_behind(wire::MachineId machine, std::uint64_t bytes) {
-  int undelivered = 0;
-  return ::ioctl(control_of(machine).socket.get(), SIOCOUTQ, &undelivered) != 0 ||
-         static_cast<std::uint64_t>(undelivered) > bytes;
+  return os::undelivered_bytes(control_of(machine).socket).value_or(SIZE_MAX) > bytes;
 }
 
 bool TcpNetwork::link_is_fast(wire::MachineId machine) {

@@ -48,6 +48,10 @@ std::optional<std::size_t> SocketSet::receive(std::size_t place, ByteSpan room) 
   return os::receive_some(sockets_[place], room);
 }
 
+bool SocketSet::is_behind(std::size_t place) {
+  return os::undelivered_bytes(sockets_[place]) > os::segment_size(sockets_[place]);
+}
+
 core::DirectPlaces SocketSet::take_arrivals() {
   std::array<epoll_event, wire::direct_limit> events;
   const int count = ::epoll_wait(arrivals_.get(), events.data(), events.size(), 0);

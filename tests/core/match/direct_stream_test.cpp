@@ -20,6 +20,7 @@ struct Loop final : DirectSockets {
     copy_bytes(room.data(), bytes.bytes());
     return std::exchange(bytes, {}).size();
   }
+  bool is_behind(std::size_t /*place*/) override { return false; }
   DirectPlaces take_arrivals() override { return 1; }
 
   ByteQueue bytes;

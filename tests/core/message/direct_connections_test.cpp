@@ -30,6 +30,21 @@ TEST_F(DirectConnections, ABusyPairCostsTheAgentsNothing) {
   EXPECT_EQ(commands, 0);
 }
 
+TEST_F(DirectConnections, AMessageThatIsStillOnASlowLinkIsNotRepeated) {
+  world.network.shape.bytes_per_microsecond = 10;
+  const std::uint64_t before = sent_directly(sender);
+  const Operation& receive = receiver.receive(sender.id(), {.length = 40 * kibibyte});
+  const Operation& send = sender.send(receiver.id(), {.length = 40 * kibibyte});
+  ASSERT_TRUE(send.has_gone_directly);
+  for (int count = 0; count < 50; ++count) {
+    world.run_for(100us);
+    sender.library().direct().poll();
+  }
+  EXPECT_EQ(world.outcome(send), Cause::none);
+  EXPECT_TRUE(receive.succeeded());
+  EXPECT_EQ(sent_directly(sender), before + 1);
+}
+
 TEST_F(DirectConnections, ASynchronousSendThatIsAwaitedCostsTheAgentsNothing) {
   int commands = 0;
   world.tamper_with_command = [&](Process&, Record&) { ++commands; };

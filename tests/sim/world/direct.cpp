@@ -134,6 +134,11 @@ std::optional<std::size_t> Direct::receive(std::size_t place, ByteSpan room) {
   return length;
 }
 
+bool Direct::is_behind(std::size_t place) {
+  constexpr std::size_t packet_bytes = 1448;
+  return places_.at(place)->socket->outgoing_bytes > packet_bytes;
+}
+
 core::DirectPlaces Direct::take_arrivals() {
   core::DirectPlaces arrivals = 0;
   for (const auto& [place, end] : places_) {

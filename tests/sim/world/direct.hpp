@@ -67,6 +67,7 @@ class Direct final : core::DirectHost, core::DirectSockets, Station {
   void close(std::size_t place) override;
   std::optional<std::size_t> send(std::size_t place, ByteView head, ByteView tail) override;
   std::optional<std::size_t> receive(std::size_t place, ByteSpan room) override;
+  bool is_behind(std::size_t place) override;
   core::DirectPlaces take_arrivals() override;
 
   void when_awake(Action action) override;
