@@ -3,6 +3,8 @@
 #include "base/spelling.hpp"
 #include "bootstrap/environment.hpp"
 #include "cli/commands.hpp"
+#include "launch/hosts/hosts.hpp"
+#include "launch/output.hpp"
 #include "launch/rerun/roles.hpp"
 #include "launch/run.hpp"
 
@@ -93,6 +95,70 @@ void add_real_machine_options(CLI::App& parser, launch::Options& options) {
              "Seconds to wait for the other machines");
 }
 
+void add_host_options(CLI::App& parser, launch::Options& options, const std::string& version) {
+  parser.option_defaults()->group("Many hosts (one command starts them all)");
+  auto* hosts = parser.add_option("--hosts", "Such as a,b:4,n[01-04]")->type_name("LIST");
+  auto* file = parser.add_option("--hostfile", "As for mpirun or srun")->type_name("FILE");
+  file->check(CLI::ExistingFile.description(""))->excludes(hosts);
+  for (CLI::Option* each : {hosts, file}) each->excludes("--machine-index", "--rejoin");
+  parser.add_option("--ssh", options.ssh, "Instead of plain ssh, or of srun in a Slurm allocation")
+      ->type_name("'ssh OPTIONS'");
+  // The starting command gives these to the hosts.
+  parser.option_defaults()->group("");
+  parser.add_option("--deputy-of")->each([&options, version](const std::string& theirs) {
+    options.has_deputy = true;
+    if (theirs != version)
+      throw CLI::ValidationError("this is Orrery " + version + ", not " + theirs);
+  });
+  parser.add_option("--input-file", options.input_file);
+  parser.add_flag_callback("--terminal", launch::pretend_terminal);
+  parser.option_defaults()->group("Options");
+}
+
+/// Reads the hosts, if any are given, and works out what their launchers are told.
+Outcome<> adopt_hosts(const CLI::App& parser, launch::Options& options,
+                      const std::string& version) {
+  const CLI::Option* source = parser[parser.count("--hosts") > 0 ? "--hosts" : "--hostfile"];
+  if (source->empty()) return {};
+  std::stringstream text(source->results()[0]);
+  if (source->check_lname("hostfile")) text << std::ifstream(std::exchange(text, {}).str()).rdbuf();
+  const bool has_ranks = parser.count("--ranks-per-machine") > 0;
+  auto hosts =
+      launch::read_hosts(text, has_ranks ? std::optional(options.ranks_per_machine) : std::nullopt);
+  if (!hosts) return failure("{}: {}", source->get_name(), hosts.error());
+  if (parser.count("--machines") == 0) options.machines = static_cast<int>(hosts->size());
+  if (std::cmp_greater(options.machines, hosts->size()))
+    return failure("--machines exceeds the hosts");
+  options.hosts.assign(hosts->begin(), hosts->begin() + std::max(options.machines, 1));
+  options.machine_index = 0;
+
+  // The name by which the user knows the folder is the likeliest to hold on other hosts.
+  std::error_code error;
+  options.folder = bootstrap::read_variable("PWD").value_or("");
+  if (!std::filesystem::equivalent(options.folder, ".", error))
+    options.folder = std::filesystem::current_path();
+  // Any host may have to read a later attempt's input from its start.
+  const auto input = std::filesystem::canonical("/dev/stdin", error);
+  if (options.on_failure == launch::FailurePolicy::rerun && is_regular_file(input, error))
+    options.input_file = input;
+
+  auto& words = options.words_for_hosts;
+  words = {"--deputy-of", version, "--machines", std::to_string(options.machines)};
+  if (!options.input_file.empty()) words.push_back("--input-file=" + options.input_file);
+  if (::isatty(STDOUT_FILENO) != 0) words.emplace_back("--terminal");
+  // Settings travel in the environment, and the others have done their work here.
+  const std::set<std::string> kept{
+      "--hosts", "--hostfile",    "--ssh",      "--machines", "--ranks-per-machine",
+      "--meet",  "--secret-file", "--settings", "--trace",    "command"};
+  for (const CLI::Option* option : parser.get_options()) {
+    if (!option->empty() && !kept.contains(option->get_name()) && !option->results().back().empty())
+      words.push_back(option->get_name() + "=" + option->results().back());
+  }
+  words.emplace_back("--");
+  words.insert(words.end(), options.command.begin(), options.command.end());
+  return {};
+}
+
 }  // namespace
 
 void add_launch_options(CLI::App& parser, launch::Options& options) {
@@ -116,6 +182,8 @@ Command add_run_command(CLI::App& orrery, std::span<char*> verbatim) {
   CLI::App* parser = orrery.add_subcommand("run", "Run a program as the ranks of a job");
   auto options = std::make_shared<launch::Options>();
   add_launch_options(*parser, *options);
+  const std::string version = fmt::format("{} (wire {})", orrery.version(), wire::version);
+  add_host_options(*parser, *options, version);
   // Off by default. This sets Settings::trace_folder, which says why, and merges the agents' files.
   auto trace = std::make_shared<std::string>();
   parser->add_option("--trace", *trace, "Write a timeline of every transfer, for Perfetto")
@@ -125,11 +193,15 @@ Command add_run_command(CLI::App& orrery, std::span<char*> verbatim) {
   const auto run = with_settings(*parser, [options, trace](const SettingSources&) {
     return trace->empty() ? launch::run(*options) : run_traced(*options, *trace);
   });
-  return {parser, [options, run, verbatim] {
+  return {parser, [parser, options, run, verbatim, version] {
             // Dashes that follow the program's name are one of its arguments.
             const bool dashes_are_ours = options->command.empty() && !verbatim.empty();
             for (const char* word : verbatim.subspan(dashes_are_ours ? 1 : 0)) {
               options->command.emplace_back(word);
+            }
+            if (const auto adopted = adopt_hosts(*parser, *options, version); !adopted) {
+              launch::report(adopted.error());
+              return launch::exit_status::bad_usage;
             }
             // The user's own launcher has put the settings into the environment, and merges traces.
             return launch::has_rerun_role() ? launch::run(*options) : run();

@@ -2,6 +2,7 @@
 
 #include "bootstrap/listen_address.hpp"
 #include "launch/descendants.hpp"
+#include "launch/hosts/hosts.hpp"
 #include "launch/machine.hpp"
 #include "launch/signals.hpp"
 
@@ -28,6 +29,7 @@ int run_machine(JobPlan plan, const LocalMachine& machine, Descriptor hub,
     return take_seat(plan, machine.id, std::move(hub), meeting_address);
   }();
   if (seat) {
+    if (plan.options.has_deputy) remark(Remark::seated);
     const LocalMachine place = plan.fitted_to(seat->table, machine);
     Machine(plan, place, std::move(*seat), std::move(watcher)).run();
   }

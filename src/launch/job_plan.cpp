@@ -21,7 +21,8 @@ namespace {
 constexpr int speculative_pmix_limit = 16;
 
 Outcome<> check(const Options& options) {
-  const bool has_contact = !options.meet.empty() || !options.rejoin.empty();
+  const bool has_contact =
+      !options.meet.empty() || !options.rejoin.empty() || !options.hosts.empty();
   if (options.command.empty()) return failure("no program to run; name it after --");
   if (options.machines < 1 || std::cmp_greater_equal(options.machines, wire::machine_limit)) {
     return failure("--machines must be from 1 to {}", wire::machine_limit - 1);
@@ -78,7 +79,7 @@ Outcome<> choose_secret(JobPlan& plan) {
       return failure("--secret-file {} must hold text, in ASCII or UTF-8", name);
   } else if (const auto phrase = bootstrap::read_variable(Secret::variable)) {
     plan.phrase = *phrase;
-  } else if (plan.on_one_host()) {
+  } else if (plan.on_one_host() || !plan.options.hosts.empty()) {
     plan.phrase = bootstrap::random_phrase();
   } else {
     return failure("real machines need the job's secret, in {} or from --secret-file",
@@ -96,7 +97,7 @@ Outcome<> choose_secret(JobPlan& plan) {
 /// A host's name may appear only some time after the host has started, as a pod's does. Those who
 /// dial it go on looking it up, so only the machine that must listen there waits here.
 Outcome<> find_addresses(JobPlan& plan) {
-  if (plan.on_one_host()) return {};
+  if (plan.on_one_host() || !plan.options.hosts.empty()) return {};
   const auto parts = os::split_address(plan.contact_name());
   if (!parts) return tl::unexpected(parts.error());
   if (parts->second == 0) return failure("'{}' needs a port, as in HOST:PORT", plan.contact_name());
@@ -122,6 +123,7 @@ Outcome<> find_addresses(JobPlan& plan) {
 }
 
 Outcome<> place_machines(JobPlan& plan) {
+  if (!plan.options.hosts.empty()) return {};
   const int count = plan.machines_on_host();
   const Topology topology =
       plan.options.binding == Binding::none ? Topology{} : discover_topology();
@@ -187,6 +189,7 @@ tl::expected<JobPlan, Failure> JobPlan::from(const Options& options) {
                           .and_then([&] { return find_addresses(plan); })
                           .and_then([&] { return place_machines(plan); });
   if (!usable) return tl::unexpected(Failure{exit_status::bad_usage, usable.error()});
+  if (!options.hosts.empty()) return plan;
 
   const auto program = find_program_to_run(options.command[0]);
   if (!program) return tl::unexpected(program.error());

@@ -40,6 +40,11 @@ struct AttemptPart {
   std::string folder;
 };
 
+struct Host {
+  std::string name;
+  int ranks = 0;
+};
+
 struct Options {
   std::vector<std::string> command;  ///< The program and its arguments.
   int machines = 1;
@@ -85,6 +90,14 @@ struct Options {
   std::string listen;
   std::string secret_file;
   double meeting_seconds = 120;  ///< How long to wait for the other machines.
+
+  /// Set for the command that starts real machines, along with the next three.
+  std::vector<Host> hosts;
+  std::string ssh;     ///< Empty for plain ssh, or for srun within an allocation.
+  std::string folder;  ///< The working one.
+  std::vector<std::string> words_for_hosts;
+  bool has_deputy = false;  ///< Whether such a command has started this machine.
+  std::string input_file;   ///< What its standard input is, if every host opens that for itself.
 };
 
 }  // namespace orrery::launch

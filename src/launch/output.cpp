@@ -4,6 +4,7 @@
 #include <pty.h>
 
 #include <array>
+#include <sstream>
 
 namespace orrery::launch {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr std::size_t read_bytes = 64 * kibibyte;
 /// The most that a pipe holds. A drain stops there, as a rank's child may never stop writing.
 constexpr std::size_t drain_limit = mebibyte;
+
+bool pretends_terminal = false;
 
 std::uint64_t new_author() {
   static std::uint32_t count = 0;
@@ -20,8 +23,9 @@ std::uint64_t new_author() {
 /// The reading end comes first.
 bool open_terminal(int model, std::array<int, 2>& ends) {
   termios modes{};
-  winsize size{};
-  if (::tcgetattr(model, &modes) != 0 || ::ioctl(model, TIOCGWINSZ, &size) != 0) return false;
+  winsize size{.ws_row = 24, .ws_col = 80};
+  if (::tcgetattr(model, &modes) != 0 && !pretends_terminal) return false;
+  ::ioctl(model, TIOCGWINSZ, &size);
   ::cfmakeraw(&modes);
   if (::openpty(ends.data(), &ends[1], nullptr, &modes, &size) != 0) return false;
   for (const int end : ends) ::fcntl(end, F_SETFD, FD_CLOEXEC);
@@ -34,6 +38,10 @@ void report(std::string_view message) {
   Text text{.bytes = fmt::format("orrery: {}\n", message)};
   if (Printer* printer = Printer::of_this_process()) return printer->queue(std::move(text));
   print(text);
+}
+
+void pretend_terminal() {
+  pretends_terminal = true;
 }
 
 Outcome<Descriptor> OutputStream::open() {
@@ -86,6 +94,11 @@ std::size_t OutputStream::forward_some() {
 }
 
 void OutputStream::forward(std::string bytes) {
+  if (sieve_) {
+    std::istringstream lines(std::exchange(bytes, {}));
+    for (std::string line; std::getline(lines, line);)
+      bytes += sieve_(lines.eof() ? line : line + '\n');
+  }
   loop_.forget(source_);
   count_time_held_up();
   ++unprinted_;
@@ -97,7 +110,7 @@ void OutputStream::forward(std::string bytes) {
 void OutputStream::on_printed(std::uint64_t author, int error) {
   if (error != 0 && error != EPIPE) on_loss_(error);
   // A full disk may have room again, and must not cost the ranks their lives.
-  if ((error == EPIPE || error == ECONNRESET) && author == author_) {
+  if ((error == EPIPE || error == ECONNRESET) && author == author_ && !sieve_) {
     unfinished_.clear();
     release();
   }

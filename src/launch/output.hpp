@@ -11,6 +11,17 @@ namespace orrery::launch {
 /// Prints "orrery: MESSAGE" on standard error, through this process's Printer if it has one.
 void report(std::string_view message);
 
+/// For a process that has nothing to clean up, and whose failure is that of its machine alone.
+template <typename Value>
+Value or_exit(Outcome<Value> outcome) {
+  if (outcome) return std::move(*outcome);
+  report(outcome.error());
+  ::_exit(EXIT_FAILURE);
+}
+
+/// From now on ranks write to a terminal, though this process does so only through a connection.
+void pretend_terminal();
+
 /// One stream of one rank. When the launcher's own reader is slow the rank is held up, and when
 /// it is gone the rank gets SIGPIPE, just as if it wrote there itself.
 class OutputStream {
@@ -30,6 +41,8 @@ class OutputStream {
   /// Returns the end that the rank writes to. It is a terminal if the launcher's standard
   /// output is one, so that the rank's C library doesn't hold lines back.
   Outcome<Descriptor> open();
+  /// From now on each line is replaced by what `sieve` makes of it.
+  void sift(std::function<std::string(std::string_view)> sieve) { sieve_ = std::move(sieve); }
   /// Forwards all that has been written so far.
   void drain();
   /// Also forwards an unfinished last line.
@@ -56,6 +69,7 @@ class OutputStream {
   Printer& printer_;
   int target_;
   Loss on_loss_;
+  std::function<std::string(std::string_view)> sieve_;
   std::uint64_t author_ = 0;
   /// Texts that the printer holds. The source is left unread meanwhile, which bounds them.
   std::size_t unprinted_ = 0;

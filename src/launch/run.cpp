@@ -8,6 +8,7 @@
 
 #include "base/settings.hpp"
 #include "launch/coordinator.hpp"
+#include "launch/hosts/hosts.hpp"
 #include "launch/mpi/host_topology.hpp"
 #include "launch/mpi/open_mpi.hpp"
 #include "launch/output.hpp"
@@ -50,12 +51,15 @@ int coordinate(const JobPlan& plan, Descriptor guard) {
   }
   // The machines are forked, so one discovery serves them all.
   if (plan.serves_mpi()) HostTopology::get();
-  const int status = Coordinator(plan, std::move(guard)).run();
+  const int status =
+      plan.options.hosts.empty() ? Coordinator(plan, std::move(guard)).run() : fan_out(plan, guard);
   clean_up(plan, {});
   return status;
 }
 
-Ending forward_signals_until_end(pid_t coordinator, const GuardSignals& signals) {
+/// Under a deputy the starting command counts signals, as one may come both from there and
+/// directly.
+Ending forward_signals_until_end(pid_t coordinator, const GuardSignals& signals, bool counts) {
   std::optional<Instant> interrupted_at;
   while (true) {
     if (const auto ending = reap(coordinator)) return *ending;
@@ -64,7 +68,7 @@ Ending forward_signals_until_end(pid_t coordinator, const GuardSignals& signals)
     if (ends_job(number) && !interrupted_at) interrupted_at = Clock::now();
     const bool second = ends_job(number) && Clock::now() - *interrupted_at >= echo_time;
     ::kill(coordinator, number);
-    if (second) ::kill(coordinator, no_more_grace());
+    if (second && counts) ::kill(coordinator, no_more_grace());
     if (number == SIGTSTP) GuardSignals::suspend();
   }
 }
@@ -80,7 +84,8 @@ tl::expected<int, Failure> guard(const JobPlan& plan) {
       fork_process("orrery-job", SIGCONT, [&] { return coordinate(plan, std::move(*self)); });
   if (!coordinator) return tl::unexpected(Failure{.reason = coordinator.error()});
 
-  const Ending ending = forward_signals_until_end(*coordinator, GuardSignals{});
+  const Ending ending =
+      forward_signals_until_end(*coordinator, GuardSignals{}, !plan.options.has_deputy);
   if (ending.signal == 0) return ending.status();
   clean_up(plan, inherited);
   return tl::unexpected(Failure{ending.status(), "the job's coordinator " + ending.describe()});
@@ -101,7 +106,7 @@ int run_job(const Options& options) {
     report(plan.error().reason);
     return plan.error().status;
   }
-  if (!plan->runs_stewards()) {
+  if (!plan->runs_stewards() && options.hosts.empty()) {
     forget_choices_of_outer_launcher();
     wait_for_stopped_mpi_ranks(*plan);
     give_pmix_a_home(*plan);
@@ -122,6 +127,7 @@ int run_job(const Options& options) {
 
 int run(const Options& options) {
   open_standard_streams();
+  if (options.has_deputy && !has_rerun_role()) serve_as_deputy(options, run_job);
   if (!has_rerun_role()) return run_job(options);
   TimeLimit::set_error_deadline(Settings::from_environment().value_or(Settings{}).error_deadline);
   if (!bootstrap::read_variable(rerun_variable::assignment)) serve_as_steward(options);

@@ -195,6 +195,10 @@ Outcome<wire::NetworkAddress> remote_address(const Descriptor& socket) {
   return from_kernel(kernel);
 }
 
+Outcome<Descriptor> reserve_port(const wire::NetworkAddress& host) {
+  return bind_at(host, SOCK_STREAM);
+}
+
 Outcome<Descriptor> listen_at(const wire::NetworkAddress& address) {
   auto socket = bind_at(address, SOCK_STREAM);
   if (socket) tune(*socket, Traffic::messages);

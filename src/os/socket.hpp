@@ -40,6 +40,8 @@ Outcome<wire::NetworkAddress> source_towards(const wire::NetworkAddress& address
 /// Fails unless the socket is connected.
 Outcome<wire::NetworkAddress> remote_address(const Descriptor& socket);
 
+/// Keeps a free port from everybody who asks for any. One who names it can still listen there.
+Outcome<Descriptor> reserve_port(const wire::NetworkAddress& host);
 /// Port 0 picks a free port.
 Outcome<Descriptor> listen_at(const wire::NetworkAddress& address);
 

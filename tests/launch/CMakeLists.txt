@@ -43,3 +43,14 @@ target_compile_definitions(launch_test PRIVATE MPI_ANSWERS="$<TARGET_FILE:mpi_an
                                                RESTART_FILE_RANKS="$<TARGET_FILE:restart_file_ranks>"
                                                PMIX_INTRUDER="$<TARGET_FILE:pmix_intruder>")
 add_dependencies(launch_test mpi_answers mpich_ranks pmix_intruder restart_file_ranks)
+
+set(hosts_test /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/hosts_test.py)
+foreach(kind Starting Refusing Ending Losing)
+  add_test(NAME ManyHosts.${kind} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/with_hosts.sh 4 ${hosts_test} ${kind})
+endforeach()
+add_test(NAME ManyHosts.Srun COMMAND ${PROJECT_SOURCE_DIR}/tests/bootstrap/with_slurm.sh
+                                     salloc --nodes=2 --exclusive ${hosts_test} Srun)
+foreach(kind Starting Refusing Ending Losing Srun)
+  set_tests_properties(ManyHosts.${kind} PROPERTIES LABELS launch SKIP_REGULAR_EXPRESSION "unshare failed"
+                       ENVIRONMENT_MODIFICATION BUILD=set:${PROJECT_BINARY_DIR})
+endforeach()

@@ -1,4 +1,4 @@
-#include "launch/hosts/host_list.hpp"
+#include "launch/hosts/hosts.hpp"
 
 #include <regex>
 
@@ -6,9 +6,6 @@
 
 namespace orrery::launch {
 namespace {
-
-/// The regular expressions take stack for each character of a word.
-constexpr std::size_t word_limit = 4096;
 
 /// One word that names hosts, with the counts that follow it.
 struct Entry {
@@ -20,7 +17,7 @@ struct Entry {
 /// Adds n01, n02 and n07 for "n[01-02,07]". Fails if the range is malformed, or far too long.
 bool expand(const std::string& pattern, std::vector<std::string>& names) {
   static const std::regex range(R"(\[(\d{1,9})(?:-(\d{1,9}))?(?:\]|(,)))");
-  if (!pattern.ends_with(']') && pattern.find('[') == std::string::npos) {
+  if (pattern.find('[') == std::string::npos) {
     names.push_back(pattern);
     return names.size() < wire::machine_limit;
   }
@@ -39,22 +36,25 @@ bool expand(const std::string& pattern, std::vector<std::string>& names) {
 }
 
 Outcome<std::vector<Entry>> read_line(const std::string& line) {
-  static const std::regex any_word(R"((?:\[[^\]]{0,4096}\]|\s*=\s*|[^\s,]){1,4097})");
+  // Without this, the matching of a long word would overflow the stack.
+  constexpr auto flags = std::regex::icase | std::regex_constants::__polynomial;
+  static const std::regex any_word(R"(#[^\r]*|(?:\[[^\]]*\]|\s*=\s*|[^\s,#])+)", flags);
   static const std::regex count(
-      R"((?:(?:slots|cpu|count|(max[-_]slots|slots[-_]max))\s*=\s*)?(\d{1,6}))", std::regex::icase);
+      R"((?:(?:slots|cpu|count|(max[-_]slots|slots[-_]max))\s*=\s*)?(\d{1,6}))", flags);
   static const std::regex hosts(
-      R"((\w(?:[\w.@-]|\[[\d,-]+\])*|(?:[\da-fA-F]*:){2,}[\da-fA-F]+)(?:[:*](\d{1,6}))?)");
+      R"((\w(?:[\w.@-]|\[[\d,-]+\])*|(?:[\da-f]*:){2,}[\da-f]+)(?:[:*](\d{1,6}))?)", flags);
   std::vector<Entry> entries;
   for (std::sregex_iterator next(line.begin(), line.end(), any_word), end; next != end; ++next) {
     const std::string word = next->str();
+    if (word.starts_with('#')) continue;
     std::smatch part;
     if (std::regex_match(word, part, count) && !entries.empty()) {
       (part[1].matched ? entries.back().max_slots : entries.back().slots) = std::stoi(part[2]);
-    } else if (word.size() <= word_limit && std::regex_match(word, part, hosts) &&
+    } else if (std::regex_match(word, part, hosts) &&
                expand(part[1], entries.emplace_back().names)) {
       if (part[2].matched) entries.back().slots = std::stoi(part[2]);
     } else {
-      return failure("cannot read {:.60?}; write hosts as in: a, b:4, n[01-04] slots=4", word);
+      return failure("cannot read '{:.60}'; write hosts as in: a, b:4, n[01-04] slots=4", word);
     }
   }
   return entries;
@@ -67,7 +67,7 @@ Outcome<std::vector<Host>> read_hosts(std::istream& text, std::optional<int> ran
   int number = 0;
   for (std::string line; std::getline(text, line);) {
     if (++number == 1 && line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
-    const auto entries = read_line(line.substr(0, line.find('#')));
+    const auto entries = read_line(line);
     if (!entries) return failure("line {}: {}", number, entries.error());
     for (const auto& [names, slots, max_slots] : *entries) {
       const int added = slots.value_or(max_slots.value_or(1));

@@ -24,14 +24,6 @@ int number_in(const char* variable) {
   return std::stoi(bootstrap::read_variable(variable).value());
 }
 
-/// A failure here is that of this machine alone.
-template <typename Value>
-Value or_exit(Outcome<Value> outcome) {
-  if (outcome) return std::move(*outcome);
-  report(outcome.error());
-  ::_exit(exit_status::failed);
-}
-
 class Steward {
  public:
   explicit Steward(const Options& options) : options_(options), attempt_(options, own_.machine) {
