@@ -19,7 +19,7 @@ SSH_FOLDER = Path(os.environ.get("SSH_FOLDER", "/nonexistent"))
 SSH = f"ssh -F {SSH_FOLDER}/ssh_config"
 SLEEP = ["sh", "-c", "echo up; exec sleep 600"]
 # Its ranks need a second of their grace.
-SAVER = ["sh", "-c", "trap 'sleep 1; echo saved; exit' INT TERM; echo up; sleep 600 & wait"]
+SAVER = ["sh", "-c", "trap 'sleep 1; echo saved; exit' INT TERM; echo up; while :; do sleep 0.1; done"]
 
 
 def output_of(*command):
@@ -65,7 +65,7 @@ class Job:
         return self.logs[1].read_text()
 
     def says(self, words, times=1):
-        eventually(lambda: (self.output + self.errors).count(words) >= times, lambda: self.errors)
+        eventually(lambda: len(re.findall(rf"\b{words}\b", self.output + self.errors)) >= times, lambda: self.errors)
         return self
 
     def ends(self, status=0):
@@ -185,7 +185,8 @@ class Refusing(HostsTest):
         program = shutil.copy("/bin/true", self.scratch)
         self.hide("n2", self.scratch)
         self.refused("--hosts n[1-3]", [program], 127, f"n2: orrery: cannot run {program}", cwd="/")
-        self.refused("--hosts n[1-3]", SLEEP, 1, f"n2: .*cd.* {self.scratch}(.|\n)*not start on n2")
+        folder = tempfile.mkdtemp(dir=self.scratch)
+        self.refused("--hosts n[1-3]", SLEEP, 1, f"n2: .*cd.* {folder}(.|\n)*not start on n2", cwd=folder)
 
     def test_a_host_that_lacks_orrery_or_has_another_version(self):
         theirs = self.hide("n2", BUILD / "bin") / "orrery"
