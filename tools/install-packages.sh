@@ -23,11 +23,11 @@ mapfile -t missing < <(comm -23 <(echo "$wanted") <(echo "$installed"))
 as_root=()
 ((EUID == 0)) || as_root=(sudo)
 
-# Debian starts a new service at once, and at every boot. The tests start their own Slurm, in
+# Debian starts a new service at once, and at every boot. The tests start their own Slurm and sshd, in
 # namespaces. A service that the machine had before is its owner's business.
 disable_new_services() {
   local service
-  for service in $(comm -13 <(echo "$installed") <(list_installed) | grep -xE 'munge|slurmctld|slurmd'); do
+  for service in $(comm -13 <(echo "$installed") <(list_installed) | sed 's/^openssh-server$/ssh/' | grep -xE 'munge|slurmctld|slurmd|ssh'); do
     "${as_root[@]}" invoke-rc.d "$service" stop || true
     "${as_root[@]}" update-rc.d "$service" disable || echo "$service is still started at boot." >&2
   done

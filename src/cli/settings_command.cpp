@@ -2,6 +2,7 @@
 #include "bootstrap/environment.hpp"
 #include "cli/commands.hpp"
 #include "cli/table.hpp"
+#include "launch/hosts/hosts.hpp"
 
 namespace orrery::cli {
 namespace {
@@ -10,10 +11,7 @@ std::string assignment(const std::string& variable, const std::string& value) {
   const auto is_plain = [](unsigned char letter) {
     return std::isalnum(letter) != 0 || std::string_view("_-.:/").find(letter) != std::string::npos;
   };
-  if (std::ranges::all_of(value, is_plain)) return variable + "=" + value;
-  std::string quoted;
-  for (const char letter : value) quoted += letter == '\'' ? R"('\'')" : std::string(1, letter);
-  return fmt::format("{}='{}'", variable, quoted);
+  return variable + "=" + (std::ranges::all_of(value, is_plain) ? value : launch::quote(value));
 }
 
 /// These say how processes are started and placed, so they come before any setting is read.

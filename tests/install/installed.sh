@@ -94,6 +94,13 @@ check_colon() {
   [[ $("$prefix/bin/orrery" run --machines 4 --mpi-transport orrery -- "$build/tests/mpi_ranks") == *"sum 6"* ]]
 }
 
+check_hosts() {
+  mv "$prefix" "$scratch/it's here"
+  prefix="$scratch/it's here"
+  [[ $("$source/tests/launch/with_hosts.sh" 2 sh -c '"$0" run --ssh "ssh -F $SSH_FOLDER/ssh_config" --hosts n[1-2]:2 -- "$1"' \
+    "$prefix/bin/orrery" "$build/tests/mpi_ranks" 2>&1) == *"MPI runs over Orrery"*"sum 6"* ]]
+}
+
 check_bench() {
   "$prefix/bin/orrery" bench burst --machines 2 --ranks-per-machine 1 --steps 1
 }

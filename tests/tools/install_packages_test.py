@@ -6,7 +6,7 @@ import tempfile
 import unittest
 
 SCRIPT = pathlib.Path(__file__).resolve().parents[2] / "tools" / "install-packages.sh"
-SERVICES = ["munge", "slurmctld", "slurmd"]
+SERVICES = ["munge", "slurmctld", "slurmd", "ssh"]
 
 
 def install(installed=(), options=(), apt_status=0):
@@ -40,7 +40,7 @@ class InstallPackages(unittest.TestCase):
         self.assertEqual(install(apt_status=100), [SERVICES, SERVICES])
 
     def test_the_services_of_a_real_cluster_node_are_left_alone(self):
-        self.assertEqual(install(installed=["munge", "slurmd"]), [["slurmctld"], ["slurmctld"]])
+        self.assertEqual(install(installed=["munge", "slurmd", "openssh-server"]), [["slurmctld"], ["slurmctld"]])
 
     def test_nothing_is_touched_without_the_tests(self):
         self.assertEqual(install(options=["--without-tests"]), [[], []])

@@ -1,5 +1,4 @@
 // The process on each host that stands in for the user of its launcher.
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -65,6 +64,10 @@ void serve_as_deputy(Options options, int (*launcher)(const Options&)) {
     port = or_exit(os::reserve_port({.host = or_exit(choose_meeting_host(options.listen)).host}));
     options.meet = os::to_string(or_exit(os::local_address(port)));
   }
+  // A batch system that signals this process signals the launcher too.
+  sigset_t signals = handled_signals();
+  ::sigaddset(&signals, SIGPIPE);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   PipeEnds input = or_exit(create_pipe());
   const pid_t child = or_exit(fork_process("orrery", SIGKILL, [&] {
     // The script has opened a file as descriptor 3 if that is to be the input.
@@ -72,10 +75,6 @@ void serve_as_deputy(Options options, int (*launcher)(const Options&)) {
     input = {};
     return launcher(options);
   }));
-  // A batch system that signals this process signals the launcher too.
-  sigset_t signals = handled_signals();
-  ::sigaddset(&signals, SIGPIPE);
-  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   or_exit(start_thread([&] { obey_orders(child, std::move(input.write)); })).detach();
   remark(Remark::ready, options.meet);
 

@@ -59,8 +59,8 @@ class FanOut {
     });
     if (!loop_.health()) print({.bytes = "orrery: " + loop_.health().error() + "\n"});
     for (const Connection& each : connections_) each.output.check();
-    return status_ == 0 && has_lost_output_ ? exit_status::failed
-                                            : status_.value_or(exit_status::failed);
+    if (status_ && (status_ != 0 || !has_lost_output_)) return *status_;
+    return std::max(signal_status_, exit_status::failed);
   }
 
  private:
@@ -115,11 +115,10 @@ class FanOut {
       if (!hung_up_) act_on(from, Remark{said[0]}, said.substr(1, said.size() - 2));
       return from.status ? std::exchange(from.unfinished, {}) : "";
     }
-    if (!has_begun_) return from.host + ": " + line;
-    // Every launcher explains the job's end, and once is enough.
-    const bool is_echo =
-        line.starts_with("orrery: ") && tellers_.emplace(line, &from).first->second != &from;
-    return is_echo ? "" : line;
+    // Every login may show a banner, and every launcher explains the job's end. Once is enough.
+    const bool may_echo = !has_begun_ || line.starts_with("orrery: ");
+    if (may_echo && tellers_.emplace(line, &from).first->second != &from) return "";
+    return has_begun_ ? line : from.host + ": " + line;
   }
 
   void act_on(Connection& from, Remark remark, const std::string& body) {

@@ -26,6 +26,8 @@ inline constexpr std::string_view remark_start = "\x1forrery, to the starting co
 /// `ranks` overrules the slots. Hosts keep the order in which they are first named.
 Outcome<std::vector<Host>> read_hosts(std::istream& text, std::optional<int> ranks);
 
+/// As one word for a POSIX shell.
+std::string quote(const std::string& word);
 /// Starts a shell on that host, which reads its standard input. It lacks its descriptors.
 bootstrap::ProcessPlan plan_shell(const Options& options, const std::string& host);
 /// Turns that shell into a deputy. Machine 0 chooses the address if `meet` is empty.

@@ -13,12 +13,12 @@ bool uses_srun(const Options& options) {
   return options.ssh.empty() && bootstrap::read_variable("SLURM_JOB_ID");
 }
 
+}  // namespace
+
 std::string quote(const std::string& word) {
   static const std::regex mark("'");
   return "'" + std::regex_replace(word, mark, R"('\'')") + "'";
 }
-
-}  // namespace
 
 std::chrono::seconds patience_with_connection(const Options& options) {
   return ceil<std::chrono::seconds>(from_seconds(options.meeting_seconds) +
@@ -31,7 +31,7 @@ bootstrap::ProcessPlan plan_shell(const Options& options, const std::string& hos
   std::string command = "trap '' HUP INT QUIT TERM USR1 USR2; exec ";
   if (uses_srun(options)) {
     command += "srun --nodes=1 --ntasks=1 --overlap --whole --cpu-bind=none --mpi=none --quiet ";
-    command += "--export=ALL --nodelist=" + quote(host);
+    command += "--ntasks-per-node=1 --export=ALL --nodelist=" + quote(host);
   } else if (host == "localhost" || host == own || host == own.substr(0, own.find('.'))) {
     command = "exec";
   } else {

@@ -153,7 +153,7 @@ class Campaign:
         shape = (self.options.build, folder, plan.machines, plan.ranks_per_machine, cores)
         try:
             if isinstance(plan, rerun_job.RerunPlan):
-                job = rerun_job.RerunJob(plan, *shape)
+                job = rerun_job.job_for(plan, *shape)
             elif isinstance(plan, card_job.CardPlan):
                 job = card_job.CardJob(*shape)
             else:

@@ -69,7 +69,8 @@ class Machine:
         return [each for each in found if read_process_file(each, "comm").decode().strip() in names]
 
     def launchers(self):
-        return self.processes("orrery", "orrery-job", "orrery-machine", "orrery-steward")
+        names = ["orrery", "orrery-job", "orrery-machine", "orrery-steward", "orrery-deputy"]
+        return self.processes(*names)
 
     def agents(self):
         return self.processes("orrery-agent")
@@ -109,6 +110,9 @@ class Job:
         (self.folder / "faults.log").touch()
         self.make_network()
         self.client = self.command(client_options)
+        self._launch_all()
+
+    def _launch_all(self):
         meeting = f"{self.machines[0].host}:{MEETING_PORT}"
         for machine in self.machines:
             self._launch(machine, [*self.shape, "--meet", meeting])

@@ -1,11 +1,14 @@
 """Jobs of an MPI program under `--on-failure rerun`, their faults, and what their records must show."""
 
 import re
+import signal
+import subprocess
 import time
 from dataclasses import dataclass
+from pathlib import Path
 
 import faults as f
-from job import Job
+from job import Job, run, send_signal
 from plan import fault
 from team_plans import TeamPlan
 
@@ -21,6 +24,8 @@ LONG = 12
 class RerunPlan(TeamPlan):
     # For each round, whether it must end the attempt. If not, it must leave that alone.
     harms: tuple = ()
+    # One command starts all machines.
+    through_ssh: bool = False
 
 
 class RerunJob(Job):
@@ -33,9 +38,12 @@ class RerunJob(Job):
     def command(self, _client_options):
         return [self.build / "tests/restart_file_ranks", self.folder, *self.plan.client_options]
 
+    @property
+    def later(self):
+        return ["--rerun-command", " ".join(f"'{word}'" for word in [*self.client, "restart"])]
+
     def _launch(self, machine, options, prefix=()):
-        later = " ".join(f"'{word}'" for word in [*self.client, "restart"])
-        super()._launch(machine, [*options, "--rerun-command", later], prefix)
+        super()._launch(machine, [*options, *self.later], prefix)
 
     def good_statuses(self):
         return (1,) if self.plan.stops_with else (0,)
@@ -46,6 +54,55 @@ class RerunJob(Job):
         log = "".join(each.read_text() for each in sorted(self.folder.glob("machine-*.log")))
         lives, faults = ((self.folder / name).read_text() for name in ("lives", "faults.log"))
         return troubles + [f"{self.folder}: {x}" for x in check(self.plan, log, lives, faults)]
+
+
+class SshRerunJob(RerunJob):
+    """Its command runs on the switch, where no cut between machines touches its connections."""
+
+    SSHD = Path(__file__).resolve().parents[2] / "launch/sshd.sh"
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.servers = []
+        self.starter = None
+
+    def _launch_all(self):
+        keys = self.folder / "ssh"
+        run(self.SSHD, keys)
+        run("ip", "-netns", self.switch, "address", "add", "10.213.0.254/24", "dev", "bridge0")
+        for machine in self.machines:
+            server = [*self._pinned(machine), self.SSHD, keys, f"machine-{machine.index}"]
+            self.servers.append(subprocess.Popen(machine.inside(*server)))
+        hosts = ",".join(machine.host for machine in self.machines)
+        command = ["nsenter", f"--net=/run/netns/{self.switch}", *self._pinned(self.machines[0])]
+        command += [self.build / "bin/orrery", "run", "--hosts", hosts, "--bind", "none", "--verbose"]
+        command += ["--ssh", f"ssh -F {keys}/ssh_config -o ConnectionAttempts=5", *self.shape]
+        command += [*self.later, "--on-failure", self.policy, "--", *self.client]
+        with open(self.folder / "machine-0.log", "a") as log:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            self.starter = subprocess.Popen(list(map(str, command)), env=self.environment, **streams)
+
+    def _pinned(self, machine):
+        return ["taskset", "--cpu-list", self.cores_of(machine)]
+
+    def wait(self, deadline):
+        for machine in self.machines:
+            machine.launcher = self.starter
+        troubles = super().wait(deadline)
+        left = [machine.index for machine in self.machines if machine.everything()]
+        return troubles + [f"{self.folder}: processes are left on machine {index}" for index in left]
+
+    def close(self):
+        for machine in self.machines[: len(self.servers)]:
+            send_signal(machine.processes("sshd"), signal.SIGKILL)
+        for process in filter(None, [self.starter, *self.servers]):
+            process.kill()
+            process.wait()
+        super().close()
+
+
+def job_for(plan, *arguments):
+    return (SshRerunJob if plan.through_ssh else RerunJob)(plan, *arguments)
 
 
 def check(plan, log, lives, faults):
@@ -110,7 +167,15 @@ def reruns(_random):
     # The machine returns while the others wait for its lease to end.
     brief = [(True, [fault(f.Cut, seconds, [0])]) for seconds in (6, 7)]
     no_quorum = [(True, [fault(f.LosePowerForGood, [machine]) for machine in (0, 1)])]
+    # Neither a suspension nor a long cut may cost a host its connection. The last fault needs the
+    # machine that was cut off.
+    by_one_command = [
+        (False, [fault(f.StopMachine, LONG, [machine]) for machine in range(4)]),
+        (True, [fault(f.Cut, LONG, [1])]),
+        (True, [fault(f.LosePowerForGood, [0])]),
+    ]
     return [
+        _plan("through-ssh", 4, 1, by_one_command, through_ssh=True),
         _plan("deaths", 4, 1, deaths),
         _plan("cuts", 5, 3, cuts, ["stubborn"], least_seconds=1),
         _plan("brief-cuts", 3, 0, brief, least_seconds=1),
