@@ -144,7 +144,7 @@ class Job:
         return [each for each in ranks if wanted in read_process_file(each, "environ").split(b"\0")]
 
     def good_statuses(self):
-        """docs/running.md gives the status 1 for a machine that is gone."""
+        """docs/launcher.md gives the status 1 for a machine that is gone."""
         return (0, 1) if any(machine.gone for machine in self.machines) else (0,)
 
     def wait(self, deadline):
