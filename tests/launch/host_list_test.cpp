@@ -20,8 +20,9 @@ std::string read(const std::string& text, std::optional<int> ranks = {}) {
 }
 
 TEST(HostList, ReadsOpenMpisFiles) {
-  EXPECT_EQ(read("a slots=4\nb\tslots = 2 max_slots=8\nc max-slots=3\nme@d.org cpu=2\nhead slots=0"),
-            "a:4 b:2 c:3 me@d.org:2");
+  EXPECT_EQ(
+      read("a slots=4\nb\tslots = 2 max_slots=8\nc max-slots=3\nme@d.org cpu=2\nhead slots=0"),
+      "a:4 b:2 c:3 me@d.org:2");
 }
 
 TEST(HostList, ReadsCountsAndRepeatedNames) {

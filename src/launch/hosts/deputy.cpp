@@ -34,18 +34,21 @@ Outcome<wire::NetworkAddress> choose_meeting_host(const std::string& listen) {
   return bootstrap::choose_listen_address(bootstrap::Reach::network);
 }
 
-void obey_orders(pid_t launcher, Descriptor input) {
+void obey_orders(pid_t launcher, Descriptor& input) {
+  std::thread writer;
   char kind = 0;
   for (int number = 0; std::cin >> kind >> number && std::cin.ignore(); silent_seconds = 0) {
     if (Order{kind} == Order::signal) ::kill(launcher, number);
     if (Order{kind} != Order::input) continue;
+    if (writer.joinable()) writer.join();
     std::string bytes(number, '\0');
     if (!std::cin.read(bytes.data(), number) || number == 0) input = {};
     // Rank 0 may never read, which must not hold up a signal.
-    or_exit(start_thread([pipe = input.get(), bytes] {
+    writer = or_exit(start_thread([pipe = input.get(), bytes] {
       if (::write(pipe, bytes.data(), bytes.size()) > 0) remark(Remark::input_taken);
-    })).detach();
+    }));
   }
+  if (writer.joinable()) writer.detach();
   // To the job this machine is lost. A gentler signal could end all of it.
   ::kill(launcher, SIGKILL);
 }
@@ -75,7 +78,7 @@ void serve_as_deputy(Options options, int (*launcher)(const Options&)) {
     input = {};
     return launcher(options);
   }));
-  or_exit(start_thread([&] { obey_orders(child, std::move(input.write)); })).detach();
+  or_exit(start_thread([&] { obey_orders(child, input.write); })).detach();
   remark(Remark::ready, options.meet);
 
   const Descriptor handle = or_exit(open_process(child));
