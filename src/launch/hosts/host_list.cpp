@@ -1,5 +1,6 @@
 #include "launch/hosts/hosts.hpp"
 
+#include <climits>
 #include <regex>
 
 #include "wire/identity.hpp"
@@ -19,7 +20,7 @@ bool expand(const std::string& pattern, std::vector<std::string>& names) {
   static const std::regex range(R"(\[(\d{1,9})(?:-(\d{1,9}))?(?:\]|(,)))");
   if (pattern.find('[') == std::string::npos) {
     names.push_back(pattern);
-    return names.size() < wire::machine_limit;
+    return names.size() < wire::machine_limit && pattern.size() <= _POSIX_HOST_NAME_MAX;
   }
   std::smatch part;
   if (!std::regex_search(pattern, part, range)) return false;

@@ -1,10 +1,10 @@
 // How a deputy is started on a host, and what it is given of the user's surroundings.
 #include <regex>
 
+#include "base/proc_files.hpp"
 #include "bootstrap/listen_address.hpp"
 #include "launch/hosts/hosts.hpp"
 #include "launch/link.hpp"
-#include "launch/rerun/roles.hpp"
 
 namespace orrery::launch {
 namespace {
@@ -60,8 +60,9 @@ std::string write_script(const JobPlan& plan, std::size_t machine, const std::st
   }
   script += fmt::format("export {}={}\n", Secret::variable, quote(plan.phrase));
   if (!options.input_file.empty()) script += fmt::format("exec 3< {}\n", quote(options.input_file));
-  script += fmt::format("exec {} run --machine-index {} --ranks-per-machine {} --meet {}",
-                        quote(own_program()), machine, options.hosts[machine].ranks, quote(meet));
+  script +=
+      fmt::format("exec {} run --machine-index {} --ranks-per-machine {} --meet {}",
+                  quote(proc::own_program()), machine, options.hosts[machine].ranks, quote(meet));
   for (const std::string& word : options.words_for_hosts) script += " " + quote(word);
   return script + "\n";
 }
