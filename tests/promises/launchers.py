@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Ends jobs in many ways while their ranks talk and print, and holds the launchers' statuses and output to docs/launcher.md."""
+"""Ends jobs in many ways while their ranks talk and print, and holds the launchers' statuses and output to docs/running.md."""
 import argparse, collections, concurrent.futures, copy, json, os, random, re, shutil, signal, subprocess, sys, tempfile, time
 
 sys.dont_write_bytecode = True
