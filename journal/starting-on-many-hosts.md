@@ -23,7 +23,7 @@ Some thousands of hosts would want a tree, or one `srun` for all. Under Slurm ea
 
 ## Briefing a host
 
-The first design (071ba5f4) sent the folder, variables and arguments as typed records to a deputy with an event loop, which relayed all output. It was never wired in.
+The first design (the commit "launch: a first design for many hosts") sent the folder, variables and arguments as typed records to a deputy with an event loop, which relayed all output. It was never wired in.
 The second sends a shell script on the standard input, and the deputy is only a parent of the ordinary launcher, with two fewer copies of the output. Nothing
 passes through a login shell's quoting but `/bin/sh`. The deputy's few remarks travel on standard error, since ssh's status 255 can't be told from a rank's.
 
