@@ -78,7 +78,7 @@ void serve_as_deputy(Options options, int (*launcher)(const Options&)) {
     input = {};
     return launcher(options);
   }));
-  or_exit(start_thread([&] { obey_orders(child, input.write); })).detach();
+  std::thread orders = or_exit(start_thread([&] { obey_orders(child, input.write); }));
   remark(Remark::ready, options.meet);
 
   const Descriptor handle = or_exit(open_process(child));
@@ -90,11 +90,15 @@ void serve_as_deputy(Options options, int (*launcher)(const Options&)) {
   // It is not reaped, so that its id stays its own for the orders.
   siginfo_t ended{};
   ::waitid(P_PID, child, &ended, WEXITED | WNOWAIT);
-  if (ended.si_code == CLD_EXITED) remark(Remark::ended, std::to_string(ended.si_status));
   // Its coordinator cleans up after it, and Slurm would kill that once this process has gone.
   for (const pid_t orphan : list_children()) {
     if (orphan != child) ::waitpid(orphan, nullptr, 0);
   }
+  if (ended.si_code != CLD_EXITED) ::_exit(0);
+  remark(Remark::ended, std::to_string(ended.si_status));
+  // An ssh whose reader has left would drop that at this exit, so the command hangs up first.
+  ::alarm(patience_with_connection(options).count());
+  orders.join();
   ::_exit(0);
 }
 

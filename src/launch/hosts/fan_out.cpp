@@ -123,6 +123,7 @@ class FanOut {
 
   void act_on(Connection& from, Remark remark, const std::string& body) {
     if (remark == Remark::ended) from.status = static_cast<int>(std::strtol(body.c_str(), {}, 10));
+    if (remark == Remark::ended) ::shutdown(from.orders.get(), SHUT_WR);
     if (remark == Remark::input_taken) fetch_input();
     if (remark == Remark::seated && !std::exchange(has_begun_, true) && options_.input_file.empty())
       fetch_input();
