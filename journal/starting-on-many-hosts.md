@@ -26,7 +26,7 @@ Some thousands of hosts would want a tree, or one `srun` for all. Under Slurm ea
 The first design (the commit "launch: a first design for many hosts") sent the folder, variables and arguments as typed records to a deputy with an event loop, which relayed all output. It was never wired in.
 The second sends a shell script on the standard input, and the deputy is only a parent of the ordinary launcher, with two fewer copies of the output. Nothing
 passes through a login shell's quoting but `/bin/sh`. The deputy's few remarks travel on standard error, since ssh's status 255 can't be told from a rank's.
-At first the deputy exited right after giving the status, and an ssh whose standard output had lost its reader sometimes dropped it. Now it waits for the command to hang up.
+At first the deputy exited right after giving the status, and an ssh whose standard output had lost its reader once dropped it, on a loaded host. That cause was argued, as 40 runs did not repeat it. Now it waits for the command to hang up.
 
 The whole environment is passed on, as by srun and MPICH. Open MPI's `-x` would have been one more list for the user to keep.
 

@@ -8,7 +8,6 @@
 // See journal/starting-on-many-hosts.md.
 #pragma once
 
-#include "bootstrap/process.hpp"
 #include "launch/job_plan.hpp"
 #include "os/socket.hpp"
 
