@@ -26,6 +26,11 @@ it is used only to find the port under an address. Notes travel on the queue pai
 - **A card serves a dead rank's pages, or a paused agent's.** So the trailer leaves only after the last receipt, and says whether the rank still lives.
 - **A broken queue pair** costs the connection, as a broken TCP lane does, and every slice is fetched again.
 
+## A card that dies alone
+
+With only RoCE's packets dropped, leases went on, and errors took 15.3 s, the limit for lanes that bring nothing. So lanes that have made offers and never had a receipt now count as a black hole, and knocks, which go by TCP, don't refute that. Errors then took 4.0 s.
+No queue pair failed in that run either: Soft-RoCE takes seven retries to mean no end, so there are six.
+
 ## Pinning
 
 The agent can pin only what it maps, which is the arenas. Pinning other memory needs the rank to share the protection domain and to watch for unmapping, or a card that pages on demand. So it is staged, eight pieces of 256 KB at a time.
@@ -34,10 +39,16 @@ A key pins nothing by itself. The lane that first needs a megabyte of it does th
 
 A program's own `MADV_REMOVE` leaves the card with old pages. The checksum is of the agent's view, so it differs, and after two breaks the lanes copy and drop those pins. Without checksums nothing notices.
 
+## What was seen
+
+- An agent that spoiled the key of every 40th offer broke its queue pairs, and failed no transfer. One that ignored freed pages failed `aimed-faults-unchecked` with wrong bytes.
+- The plan `cards` overloads a guest of two cores. Its job `processes` had 158 transfers that stalled for a second there, and 63 on TCP, with about 5,500 late on either. On four cores it had no stall.
+
 ## What stands in the way
 
 - Small messages and reads still have TCP's latency. The control stream was left there.
 - With checksums, each end reads every byte once, and a region is copied before it is read.
+- A lane has one slice under way, so short slices pay the card's trips one after another.
 - Lanes sleep on a completion channel, and never poll.
 - Queue pairs are destroyed under the engine's lock, up to 16 for a machine. On a real card that may take a millisecond each.
 - Packets have traffic class 0, so a fabric that is lossless for another class must map it.

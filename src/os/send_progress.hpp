@@ -57,6 +57,10 @@ class LossWatch {
 class SendProgress {
  public:
   void add(const Descriptor& socket);
+  void add(bool has_delivered, bool has_tried) {
+    any_has_delivered_ |= has_delivered;
+    repeats_large_packet_ |= has_tried;
+  }
 
   /// True if none has ever delivered more than a small packet's worth, and one is repeating a
   /// large packet that the receiver has room for. A slow or lossy path doesn't stay like this.

@@ -100,6 +100,12 @@ def aimed_faults(build, **settings):
     return verdict("WRONG" not in output and len(re.findall("has passed", output)) == 3, output)
 
 
+def dead_cards(build):
+    command = [build / "tests/verbs_ranks", "dead-cards"]
+    _, output = run_job(build, 2, command, {"ORRERY_ERROR_DEADLINE": "15"}, policy="continue")
+    return verdict(output.count("has passed") == 2 and "a queue pair of the card has failed" in output, output)
+
+
 def larkspur(build, *options, program="orrery-bench", **settings):
     step = ["larkspur", "--scale", "0.02", "--compute-ms", "1", "--steps", "1", *options]
     step += ["--in-job"] if program == "orrery-bench" else []
@@ -127,6 +133,7 @@ LONG = SHORT | {
     "larkspur-in-allocator": lambda build: larkspur(build, "--allocator"),
     "larkspur-few-pins": lambda build: larkspur(build, "--allocator", ORRERY_PINNED_BYTES="4M"),
     "aimed-faults-unchecked": lambda build: aimed_faults(build, ORRERY_CHECKSUM="off"),
+    "dead-cards": dead_cards,
     "recorded-faults": recorded_faults,
 }
 

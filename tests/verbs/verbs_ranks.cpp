@@ -1,6 +1,7 @@
 // Aims faults at blocks that a card is moving. There are two machines of two ranks each. Rank 0
 // sends to rank 2, which causes the faults. Rank 1 keeps sending to rank 3 over the same lanes, and
-// none of that may fail, until the last fault kills an agent.
+// none of that may fail, until the last fault kills an agent. With an argument, the cards are cut
+// off for good instead.
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -59,6 +60,18 @@ void shell(const char* command) {
   require(std::system(command) == 0, command);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
 }
 
+void drop(const std::string& condition) {
+  shell(("nft 'table ip cut { chain dropping { type filter hook prerouting priority 0; iifname "
+         "\"card*\" " +
+         condition + " counter drop; }; }'")
+            .c_str());
+}
+
+/// The filter must have met some packets.
+void stop_dropping() {
+  shell("nft list table ip cut | grep -q 'packets [1-9]' && nft delete table ip cut");
+}
+
 struct Processes {
   pid_t rank;
   pid_t agent;
@@ -76,6 +89,22 @@ class Test {
     must(world_.barrier());
     is_victim() ? suffer() : stand_by();
     std::printf("Rank %d has passed.\n", world_.rank().value);
+  }
+
+  /// The sockets still work, so no lease ends. This is timed, against a deadline of 15 s.
+  void lose_the_cards() {
+    if (!is_victim()) return;
+    must(transfer(block()));
+    if (!is_source()) drop("udp dport 4791");
+    meet();
+    const auto start = std::chrono::steady_clock::now();
+    const auto result = transfer(block());
+    const std::chrono::duration<double> taken = std::chrono::steady_clock::now() - start;
+    require(!result && result.error().cause == orrery::Cause::peer_unreachable, "no such error");
+    require(taken <= 15s, "the error took " + std::to_string(taken.count()) + " s");
+    if (!is_source()) stop_dropping();
+    watch_block();
+    std::printf("Rank %d has passed, in %.1f s.\n", world_.rank().value, taken.count());
   }
 
  private:
@@ -158,16 +187,13 @@ class Test {
     meet();
   }
 
-  /// The agent is held while the filter is set up, or the block might end first. It must drop some.
+  /// The agent is held while the filter is set up, or the block might end first.
   void cut(const std::string& condition) const {
     ::kill(processes_[2].agent, SIGSTOP);
-    shell(("nft 'table ip cut { chain dropping { type filter hook prerouting priority 0; iifname "
-           "\"card*\" " +
-           condition + " counter drop; }; }'")
-              .c_str());
+    drop(condition);
     ::kill(processes_[2].agent, SIGCONT);
     std::this_thread::sleep_for(outage);
-    shell("nft list table ip cut | grep -q 'packets [1-9]' && nft delete table ip cut");
+    stop_dropping();
   }
 
   static void pause(pid_t process) {
@@ -223,7 +249,7 @@ class Test {
 
 }  // namespace
 
-int main() {
+int main(int count, char** /*arguments*/) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  Test().run();
+  count > 1 ? Test().lose_the_cards() : Test().run();
 }

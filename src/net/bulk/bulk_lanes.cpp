@@ -163,7 +163,7 @@ void BulkLanes::disconnect(wire::MachineId machine) {
 os::SendProgress BulkLanes::send_progress(wire::MachineId machine) {
   os::SendProgress progress;
   if (const auto lanes = by_machine_.find(machine); lanes != by_machine_.end()) {
-    for (const auto& lane : lanes->second.opened()) progress.add(lane->file());
+    for (const auto& lane : lanes->second.opened()) lane->add_to(progress);
   }
   return progress;
 }

@@ -148,6 +148,7 @@ class Lane {
   [[nodiscard]] const Descriptor& file() const { return file_; }
   /// The same. It rises whenever something of a slice arrives.
   [[nodiscard]] virtual std::uint64_t received() const { return os::Flow::of(file_).received; }
+  virtual void add_to(os::SendProgress& progress) const { progress.add(file_); }
 
  protected:
   enum class Step : std::uint8_t { moved, waits, broke };

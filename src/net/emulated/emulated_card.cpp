@@ -12,7 +12,6 @@ constexpr Duration queue_depth = 500us;
 
 void EmulatedCard::attach(Listener& listener, Client& client, BulkLanes& lanes) {
   user_ = &listener;
-  ranks_ = &client;
   lanes.throttle(outward_, inward_);
   TcpNetwork::attach(*this, client, lanes);
 }
@@ -73,7 +72,7 @@ std::optional<core::MemoryKey> EmulatedCard::register_memory(core::SessionId ses
   const auto key = registrations_.add(session, memory, rights);
   if (!key) return std::nullopt;
   Registrations::Range& range = registrations_[*key];
-  range.page_changes = ranks_->page_changes(session, memory);
+  range.page_changes = client_->page_changes(session, memory);
   if (use == core::MemoryUse::region) {
     range.ready_at = Clock::now() + profile_.registration_time(memory.length);
     // This has the engine flushed then.
@@ -84,7 +83,7 @@ std::optional<core::MemoryKey> EmulatedCard::register_memory(core::SessionId ses
 
 core::KeyState EmulatedCard::state_of(core::MemoryKey key, Access needed) {
   const Registrations::Range& range = registrations_[key];
-  return range.state(needed, ranks_->page_changes(range.session, range.memory), Clock::now());
+  return range.state(needed, client_->page_changes(range.session, range.memory), Clock::now());
 }
 
 /// Returns when all of the slice's keys are ready. The ranges that it is the first to use count as

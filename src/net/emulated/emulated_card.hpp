@@ -67,7 +67,6 @@ class EmulatedCard final : public TcpNetwork, Listener {
 
   const NetworkProfile& profile_ = profile_of(settings_.network);
   Listener* user_ = nullptr;
-  Client* ranks_ = nullptr;
   CompletionQueue queue_;
   // The lanes share the ports, and may outlive the card.
   const std::shared_ptr<Port> outward_ = std::make_shared<Port>(profile_);

@@ -108,6 +108,8 @@ class TcpNetwork : public Backend {
 
   const Settings settings_;
   const wire::MachineId self_;
+  Client* client_ = nullptr;
+  BulkLanes* lanes_ = nullptr;
 
  private:
   struct Checks {
@@ -157,8 +159,6 @@ class TcpNetwork : public Backend {
 
   const os::Poller& poller_;
   Listener* listener_ = nullptr;
-  Client* client_ = nullptr;
-  BulkLanes* lanes_ = nullptr;
   UdpPort udp_;
   Acceptor acceptor_;
   Knocker knocker_;

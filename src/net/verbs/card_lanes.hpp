@@ -79,6 +79,10 @@ class OfferingLane final : public OnCard<SendingLane> {
   using OnCard::OnCard;
 
  private:
+  void add_to(os::SendProgress& progress) const override {
+    progress.add(receipts_ > 0, offers_ > 0);
+  }
+
   Step step(ByteSpan /*scratch*/) override {
     if (!is_connected()) return introduce();
     SliceEnd* source = current();
@@ -94,8 +98,10 @@ class OfferingLane final : public OnCard<SendingLane> {
     if (has_more && pieces_.size() < QueuePair::window) return offer(*source);
     if (pieces_.empty()) return vouch_for(*source);
     const Found found = pair_->poll().first;
-    if (found == Found::note) pieces_.pop_front();
-    return found == Found::nothing ? Step::waits : step_of(found == Found::note);
+    if (found != Found::note) return found == Found::nothing ? Step::waits : Step::broke;
+    pieces_.pop_front();
+    ++receipts_;
+    return Step::moved;
   }
 
   /// A lane that has no piece on offer waits for nothing, and its socket is always writable.
@@ -120,6 +126,7 @@ class OfferingLane final : public OnCard<SendingLane> {
       board_.staged_bytes += length;
     }
     pieces_.push_back({*piece});
+    ++offers_;
     const Step step = tell(wire::Offer{reinterpret_cast<std::uintptr_t>(piece->bytes.data()),
                                        piece->registration->rkey,
                                        static_cast<std::uint32_t>(piece->bytes.size())});
@@ -139,6 +146,9 @@ class OfferingLane final : public OnCard<SendingLane> {
     finish_current();
     return step;
   }
+
+  std::atomic<std::uint64_t> offers_ = 0;
+  std::atomic<std::uint64_t> receipts_ = 0;
 };
 
 class ReadingLane final : public OnCard<ReceivingLane> {

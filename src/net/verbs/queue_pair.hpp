@@ -61,7 +61,7 @@ class QueuePair {
         .is_global = static_cast<std::uint8_t>(port_.gid.gid_type != IBV_GID_TYPE_IB),
         .port_num = static_cast<std::uint8_t>(port_.gid.port_num)};
     // In the standard's codes, a note that finds no room is repeated every 0.64 ms without end, and
-    // a lost packet seven times in half a second. The core then connects anew, and fetches again.
+    // a lost packet six times in half a second. The core then connects anew, and fetches again.
     return change({.qp_state = IBV_QPS_RTR,
                    .path_mtu = static_cast<ibv_mtu>(std::min(address().mtu, peer.mtu)),
                    .rq_psn = peer.first_packet,
@@ -75,7 +75,7 @@ class QueuePair {
                    .sq_psn = first_packet_,
                    .max_rd_atomic = reads_at_once,
                    .timeout = 14,
-                   .retry_cnt = 7,
+                   .retry_cnt = 6,
                    .rnr_retry = 7},
                   IBV_QP_TIMEOUT | IBV_QP_RETRY_CNT | IBV_QP_RNR_RETRY | IBV_QP_SQ_PSN |
                       IBV_QP_MAX_QP_RD_ATOMIC);
