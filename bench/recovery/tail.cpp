@@ -24,6 +24,7 @@ struct StepRecord {
 /// What a process keeps from one generation to the next.
 struct Carried {
   double work_rate = 0;
+  std::uint32_t generation = 0;
   std::optional<Instant> stopped_at;
   bool has_erred = false;
 };
@@ -79,6 +80,10 @@ int Attempt::run() {
 
 /// Gives the longest time from a rank's stop until all have their groups and their shards.
 double Attempt::resume() {
+  // A process that has been a spare meanwhile stopped long before the others.
+  if (std::exchange(carried_.generation, generation_.number()) + 1 != generation_.number()) {
+    carried_.stopped_at.reset();
+  }
   const double pause_s = backend_->combined(
       carried_.stopped_at ? in_seconds(Clock::now() - *carried_.stopped_at) : 0, Combine::maximum);
   carried_.stopped_at.reset();

@@ -140,14 +140,24 @@ Result<std::unique_ptr<Attempt>> Driver::enter(Lock& lock) {
 }
 
 void Driver::await_slot(Lock& lock) {
-  while (!has_ended() &&
-         (member_.view()->number <= last_given_ || !member_.checkpoints().restored())) {
+  const auto is_over = [&] {
+    return has_ended() ||
+           (member_.view()->number > last_given_ && member_.checkpoints().restored());
+  };
+  while (!is_over()) {
     if (!member_.wants_trial()) {
       progress_.wait(lock);
       continue;
     }
+    // Spares that share cores take turns, or each would find its time stolen by the others.
+    const Layout& layout = *member_.view()->layout;
+    const std::vector<Rank>& ranks = layout.ranks_on(layout.machine_of(self_));
+    const int turns = rank::shares_its_cores(ranks.size()) ? static_cast<int>(ranks.size()) : 1;
+    const Duration turn = report_interval / turns;
+    const auto place = (std::ranges::find(ranks, self_) - ranks.begin()) % turns;
+    if (progress_.wait_for(lock, place * turn, is_over)) return;
     lock.unlock();
-    const wire::Share lost = rank::try_core();
+    const wire::Share lost = rank::try_core(turn * 2 / 3);
     lock.lock();
     survives([&] { member_.note_trial(lost); });
   }

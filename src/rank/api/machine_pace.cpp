@@ -2,6 +2,7 @@
 
 #include "base/threads.hpp"
 #include "bootstrap/environment.hpp"
+#include "ipc/cores.hpp"
 #include "rank/collective/group_state.hpp"
 
 namespace orrery::rank {
@@ -10,8 +11,12 @@ wire::Pace pace_of_machine(const Group& group) {
   return Handles::group_state(group).session().pace_of_machine();
 }
 
-wire::Share try_core() {
-  constexpr Duration length = 60ms;
+bool shares_its_cores(std::size_t ranks) {
+  return bootstrap::own_cores().none() && ranks > ipc::cores_of(0).count();
+}
+
+wire::Share try_core(Duration longest) {
+  const Duration length = std::min<Duration>(60ms, longest);
   const Instant start = Clock::now();
   const Duration ran_before = thread_cpu_time();
   while (Clock::now() - start < length) {

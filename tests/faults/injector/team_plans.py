@@ -110,6 +110,7 @@ def _slow_machines():
     ways = {
         "stolen-cores": (f.StealCores, 0, []),
         "stolen-cores-and-rare-saves": (f.StealCores, 1, ["asks=1", "steps_between_saves=120"]),
+        "stolen-cores-that-ranks-share": (f.StealCores, 0, ["heavy=4"]),
         "slow-link": (f.SlowLink, 1, ["block=1000000"]),
         "slow-machine-dies-in-the-change": (f.StealCores, 1, ["die_while_agreeing=1"]),
         "stand-in-dies-in-the-change": (f.StealCores, 1, ["die_when_standing_in=1"]),
@@ -119,7 +120,7 @@ def _slow_machines():
             name,
             [[fault(kind, LONG, [slow])]],
             5,
-            1,
+            3 if name.endswith("share") else 1,
             ["work=10", "heavy=2", *options],
             least_seconds=1,
             pinned=True,
