@@ -45,7 +45,7 @@ Two unpinned teams with spares, each with one heavy rank, shared five cores for 
 | Under suspicion, for 13 s | 4.4 messages and 860 B a second |
 | The change of all 50 | 9.4 messages, as for any generation. It takes 26 ms from the last slot's pause, and moves the 1,200 copies that those machines held. |
 
-No real job of that size has been run, so neither the pause of 1 s nor the step of two thirds is shown there. A real generation also has each slot introduce all others to its agent, which the model leaves out.
+[A real job of that size](the-tail-on-real-machines.md#replacing-slow-machines) missed both the pause of 1 s and the step of two thirds. A real generation also has each slot introduce all others to its agent, which the model leaves out.
 
 ## What failed
 

@@ -42,7 +42,7 @@ Open MPI ran on its own transports, with `--testsome`. The floor is Orrery with 
 | A halo | 6.2, 54 | 6.2, 47 | 24, 159 |
 | Why the last tenth were last, of 45 | A slower core 25, a late receive 10, other threads 8 | Other threads 43 | Other threads 38, calls 6 |
 
-What is left is mostly the tunnel's own CPU time, and cores whose speed changes after they were calibrated. Those make the floor 100 ms longer than the limit.
+Other threads take 510 ms of a machine's cores in a step, of which Orrery's have 170. The rest is probably the tunnel's. Cores whose speed changes after they were calibrated make the floor 100 ms longer than the limit.
 
 One run each:
 
@@ -53,3 +53,54 @@ One run each:
 | A team of 29 with three spares, beside one with none, for 60 steps | 615 ms, and 625. No machine was changed, and none had lost more than 6% of its time. |
 | Three of 28 working machines are cut off | 0.68 s from the error until all had their state. The answer was right. |
 | Machine 0 of an MPI job under `rerun` loses its power | The next attempt began 4.9 s after another machine's first error, and finished. |
+
+## 500 machines of 2 cores
+
+This is 4d15de07, which has [cheaper first contacts](first-contacts.md), with eight ranks on each machine and `--scale 0.05 --sleep-compute`. It took 255 core-hours, a third of them for the start. Each figure is one run.
+The hosts were calmer than [the first time](where-the-time-goes.md): the worst machine lost a third of its time, where 21 had lost over a quarter. **So the step's fall from 1,413 ms is no gain of the code's that these runs show.**
+
+| ms: half of the machines, 90% and the last | Fixed neighbours, 12 steps | Reads from any rank, 8 steps |
+|---|---|---|
+| **The step** | **992** (worst 1,225) | **1,498** (worst 2,181) |
+| The first step, which opens the links | 1,305 | 2,598 |
+| The limit: the compute and three hops. The busiest link's 68 MB are not counted, and take 260 ms at 2.1 Gbit/s. | 403 | 403 |
+| The step with next to no traffic | 484 | |
+| Left the barrier | 14, 27, 86 | 15, 32, 173 |
+| Computed | 424, 443, 515 | 428, 452, 588 |
+| Reads and halos done | 439, 490, 744 | 728, 878, 1,329 |
+| Blocks done | 521, 681, 971 | 903, 1,105, 1,471 |
+| Allreduce done | 979, 990, 1,012 | 1,478, 1,486, 1,507 |
+| **The long tail** | **294** | **364** |
+| The mean rank: computing, and in the library | 400, 5 | 400, 5 |
+| waiting for reads, for blocks and for others | 15, 23, 233 | 295, 62, 402 |
+| The mean core: interrupts, stolen, on disk | 55, 70, 0 | 119, 158, 0 |
+| A machine's CPU time in Orrery's threads | 150 | 131 |
+| A read: typical, and the slowest 1% | 8.0, 64 | 21, 216 |
+| A halo | 20, 134 | 34, 319 |
+| Why the last tenth were last | Blocks 47%, a slow machine 41%, a late receive 11% | A slow machine 43%, blocks 34%, reads 17% |
+
+**Reads from any rank lost no machine,** and their step took 1.51 times as long, against a target of 1.5. Before, the first took 5.7 s and the second ended the job. Whether the machines of that run had been silent can no longer be told.
+Through MPI the step took 1,172 ms, after a start-up of 5.5 s.
+
+**A frozen machine** of a team of 450 cost 1.63 s from the first error until every rank had its group and its state, of which the team's own part was 0.72. By the log's time stamps the next step began after about 1.9 s, against 6.4 before and a target of 2.
+
+### Replacing slow machines
+
+`orrery bench tail --state-mb 8` ran on 450 machines with 50 spares. **At first it changed none, though `orrery status` named 13 in one of those runs, with 36 to 63% stolen.**
+All eight processes of a spare began their trials at once, on two cores, and so each found most of its time taken. No spare ever looked sound. Every earlier test had a core for each rank. Processes that share cores now take turns, and the last run has that fix.
+
+| In the order of running | Steps | Median step, ms | Changes |
+|---|---|---|---|
+| With spares that were never used | 60 | 1,108 | 0 |
+| No spares | 25 | 998 | |
+| With spares, of which one replaced the frozen machine | 40 | 1,100 | 0 |
+| **With the fix** | 75 | **920** | 7, of 24 machines in all |
+| No spares | 25 | 1,058 | |
+
+The first change came after 12 s. Six pauses took 0.94 to 1.83 s, of which the team's own part was 0.42 to 1.13. The seventh was timed wrongly by the benchmark, for a machine that had come back.
+
+**The targets are missed: the step is 0.83 to 0.92 of that without changes, and not two thirds, and most pauses are over 1 s.** What stands in the way:
+
+- **There was no slow tenth to leave out.** Nine machines in ten lost under 9% of their time, and the tail was 294 ms where it had been 697. Which machines were robbed changed within seconds: the 13 that were named and the 24 that were replaced three minutes later had four in common.
+- **The pauses ate most of the gain.** With them, and with the untimed checks between steps, the last run took 1.39 s for each step, and the first 1.45. The judge weighs a machine's loss, but not what a change costs, and so made three changes for one machine each. Gathering changes for some multiple of the last pause would help, and was not tried.
+- **Half of the tail is blocks** between machines that lost little. The tunnel takes about 6 CPU seconds a GB, on the same two cores.
