@@ -13,30 +13,25 @@ constexpr std::size_t most_held = 4096;
 
 }  // namespace
 
-std::unique_ptr<Awakening> Awakening::begin(Environment& environment, Directory& directory,
-                                            HeartbeatWriter& heartbeat_writer, Instant now) {
-  if (now - environment.host_now() < timing::shortest_suspension) return nullptr;
-  std::unique_ptr<Awakening> awakening(
-      new Awakening(environment, directory, heartbeat_writer, now));
+std::unique_ptr<Awakening> Awakening::begin(const DetectorPart& common, Instant now) {
+  if (now - common.environment_.host_now() < timing::shortest_suspension) return nullptr;
+  std::unique_ptr<Awakening> awakening(new Awakening(common, now));
   return awakening->witnesses_.empty() ? nullptr : std::move(awakening);
 }
 
-Awakening::Awakening(Environment& environment, Directory& directory,
-                     HeartbeatWriter& heartbeat_writer, Instant now)
-    : environment_(environment),
-      directory_(directory),
-      heartbeat_writer_(heartbeat_writer),
-      paused_at_(environment.host_now()),
+Awakening::Awakening(const DetectorPart& common, Instant now)
+    : DetectorPart(common),
+      paused_at_(environment_.host_now()),
       woke_at_(now),
-      stamp_(wire::leaseless_stamp | (heartbeat_writer.stamp() + (now - paused_at_).count())),
+      stamp_(wire::leaseless_stamp | (heartbeat_writer_.stamp() + (now - paused_at_).count())),
       next_asking_(now) {
-  for (Machine* machine : directory.met()) {
+  for (Machine* machine : directory_.met()) {
     // One that has never answered has no clock to go by. One that was silent before the pause for
     // longer than is harmless has not been suspended along with this one.
     const bool was_in_touch =
         machine->lease.held() && machine->link.state != LinkState::lost &&
         machine->clock.is_known() &&
-        machine->lease.age(environment.now) <= timing::renewal_interval + timing::harmless_silence;
+        machine->lease.age(environment_.now) <= timing::renewal_interval + timing::harmless_silence;
     if (was_in_touch && (machine->neighbour || machine->link.is_in_use()))
       witnesses_.push_back({machine});
   }

@@ -15,12 +15,11 @@
 
 namespace orrery::core {
 
-class Awakening {
+class Awakening : DetectorPart {
  public:
   /// Null if the pause until `now` is too short, or there is nobody to ask. All times are by the
   /// clock that the host gives to the engine.
-  static std::unique_ptr<Awakening> begin(Environment& environment, Directory& directory,
-                                          HeartbeatWriter& heartbeat_writer, Instant now);
+  static std::unique_ptr<Awakening> begin(const DetectorPart& common, Instant now);
 
   /// Takes every datagram, starting with those that have waited.
   void receive(ByteView datagram);
@@ -42,13 +41,9 @@ class Awakening {
     Sign sign = Sign::none;
   };
 
-  Awakening(Environment& environment, Directory& directory, HeartbeatWriter& heartbeat_writer,
-            Instant now);
+  Awakening(const DetectorPart& common, Instant now);
   [[nodiscard]] Duration suspension(Instant now) const { return now - paused_at_ - others_ran_; }
 
-  Environment& environment_;
-  Directory& directory_;
-  HeartbeatWriter& heartbeat_writer_;
   Instant paused_at_;
   Instant woke_at_;
   std::uint64_t stamp_;

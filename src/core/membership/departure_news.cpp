@@ -42,15 +42,8 @@ bool has_ranks(const Machine& machine, const Directory& directory) {
 
 }  // namespace
 
-DepartureNews::DepartureNews(const Environment& environment, Directory& directory,
-                             HeartbeatWriter& heartbeat_writer,
-                             const std::vector<Machine*>& neighbours)
-    : environment_(environment),
-      directory_(directory),
-      heartbeat_writer_(heartbeat_writer),
-      neighbours_(neighbours),
-      waits_(directory.job_size()),
-      turns_(burst_of_turns) {}
+DepartureNews::DepartureNews(const DetectorPart& common)
+    : DetectorPart(common), waits_(directory_.job_size()), turns_(burst_of_turns) {}
 
 bool DepartureNews::announce(wire::Slot slot, std::uint16_t generation) {
   Machine& self = directory_.self();
@@ -165,8 +158,7 @@ void DepartureNews::tell_strangers() {
     const LinkState state = machine->link.state;
     if (directory_.stranger_with(machine->agent_id) != machine) continue;
     if (state == LinkState::dormant || state == LinkState::opening)
-      heartbeat_writer_.send(machine->agent_id.address, heartbeat_writer_.heartbeat_for(*machine),
-                             notices);
+      heartbeat_writer_.inform(*machine, notices);
   }
 }
 

@@ -9,10 +9,9 @@
 
 namespace orrery::core {
 
-class DepartureNews {
+class DepartureNews : DetectorPart {
  public:
-  DepartureNews(const Environment& environment, Directory& directory,
-                HeartbeatWriter& heartbeat_writer, const std::vector<Machine*>& neighbours);
+  explicit DepartureNews(const DetectorPart& common);
 
   /// One of this machine's endpoints has left. False if the notices can't tell of all that have.
   bool announce(wire::Slot slot, std::uint16_t generation);
@@ -43,10 +42,6 @@ class DepartureNews {
   void tell_some();
   [[nodiscard]] bool needs_news(const Machine& machine) const;
 
-  const Environment& environment_;
-  Directory& directory_;
-  HeartbeatWriter& heartbeat_writer_;
-  const std::vector<Machine*>& neighbours_;
   std::deque<Machine*> changed_;
   std::vector<bool> waits_;  ///< Whether each machine of the job is among those.
   TokenBucket turns_;

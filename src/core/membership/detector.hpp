@@ -28,9 +28,7 @@ class Detector {
   /// The host has checked that it comes from a holder of the secret.
   void receive(ByteView datagram);
   void tick();
-  std::unique_ptr<Awakening> wake(Instant now) {
-    return Awakening::begin(environment_, directory_, heartbeat_writer_, now);
-  }
+  std::unique_ptr<Awakening> wake(Instant now) { return Awakening::begin(common_, now); }
   /// Sends the notices that have gathered, and the pongs that have been put off.
   void flush();
 
@@ -115,12 +113,12 @@ class Detector {
   Neighbourhood neighbourhood_;
   std::vector<Machine*> neighbours_;
   HeartbeatWriter heartbeat_writer_{environment_, directory_};
-  IncarnationOrder incarnation_order_{environment_, directory_, links_, heartbeat_writer_};
-  Termination termination_{environment_, directory_, heartbeat_writer_, neighbours_};
-  DepartureNews departure_news_{environment_, directory_, heartbeat_writer_, neighbours_};
-  LivenessGossip liveness_gossip_{environment_, directory_, heartbeat_writer_, neighbours_};
-  NewsFlood news_flood_{environment_, directory_,      heartbeat_writer_,
-                        neighbours_,  departure_news_, liveness_gossip_};
+  const DetectorPart common_{environment_, directory_, heartbeat_writer_, neighbours_};
+  IncarnationOrder incarnation_order_{common_, links_};
+  Termination termination_{common_};
+  DepartureNews departure_news_{common_};
+  LivenessGossip liveness_gossip_{common_};
+  NewsFlood news_flood_{common_, departure_news_, liveness_gossip_};
   LocalHealth local_health_{environment_};
   TokenBucket optional_pongs_;
   ReunionTurns reunion_turns_{directory_.self().id};

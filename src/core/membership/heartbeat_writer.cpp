@@ -225,7 +225,7 @@ void HeartbeatWriter::send_notices(const Machine& machine, std::vector<wire::Not
   const auto turn = std::span{queue}.first(std::min(queue.size(), notices_in_a_turn(directory_)));
   for (std::span rest = turn; !rest.empty();) {
     const std::size_t count = std::min(rest.size(), wire::notices_per_heartbeat);
-    send(machine.agent_id.address, heartbeat_for(machine), rest.first(count));
+    inform(machine, rest.first(count));
     rest = rest.subspan(count);
   }
   queue.erase(queue.begin(), queue.begin() + std::ssize(turn));

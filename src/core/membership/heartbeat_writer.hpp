@@ -54,6 +54,10 @@ class HeartbeatWriter {
   [[nodiscard]] wire::Heartbeat heartbeat_for(const Machine& machine) const;
   void send(const wire::NetworkAddress& address, const wire::Heartbeat& heartbeat,
             std::span<const wire::Notice> notices = {});
+  /// Sends the usual heartbeat, which asks for no answer.
+  void inform(const Machine& machine, std::span<const wire::Notice> notices = {}) {
+    send(machine.agent_id.address, heartbeat_for(machine), notices);
+  }
   /// For a heartbeat that something else than failures and notices follows.
   void send_with(const wire::NetworkAddress& address, const wire::Heartbeat& heartbeat,
                  ByteView payload) {
@@ -98,6 +102,14 @@ class HeartbeatWriter {
   Instant notified_at_{-1h};
   PingLimiter essential_pings_{PingQueue::essential};
   PingLimiter optional_pings_{PingQueue::optional};
+};
+
+/// What the parts of the Detector work with. That makes one, and each starts from a copy of it.
+struct DetectorPart {
+  Environment& environment_;
+  Directory& directory_;
+  HeartbeatWriter& heartbeat_writer_;
+  const std::vector<Machine*>& neighbours_;
 };
 
 }  // namespace orrery::core

@@ -15,14 +15,10 @@
 
 namespace orrery::core {
 
-class IncarnationOrder {
+class IncarnationOrder : DetectorPart {
  public:
-  IncarnationOrder(Environment& environment, Directory& directory, Links& links,
-                   HeartbeatWriter& heartbeat_writer)
-      : environment_(environment),
-        directory_(directory),
-        links_(links),
-        heartbeat_writer_(heartbeat_writer) {}
+  IncarnationOrder(const DetectorPart& common, Links& links)
+      : DetectorPart(common), links_(links) {}
 
   /// True if the heartbeat is between the two incarnations that now make up the link.
   bool settle_identity(Machine& machine, const wire::Heartbeat& heartbeat);
@@ -47,11 +43,8 @@ class IncarnationOrder {
   void brief(const Machine& newcomer);
   void turn_away(const wire::AgentId& zombie, const wire::AgentId& successor, bool successor_lost);
 
-  Environment& environment_;
-  Directory& directory_;
   Links& links_;
-  HeartbeatWriter& heartbeat_writer_;
-  SeatDispute dispute_{directory_, heartbeat_writer_};
+  SeatDispute dispute_{*this};
   SeatBounds bounds_{heartbeat_writer_};
   std::optional<wire::AgentId> successor_;
   bool doubted_ = false;

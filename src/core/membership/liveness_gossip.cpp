@@ -30,16 +30,11 @@ std::uint8_t encode_age(Duration age) {
 
 }  // namespace
 
-LivenessGossip::LivenessGossip(Environment& environment, Directory& directory,
-                               HeartbeatWriter& heartbeat_writer,
-                               const std::vector<Machine*>& neighbours)
-    : environment_(environment),
-      directory_(directory),
-      heartbeat_writer_(heartbeat_writer),
-      neighbours_(neighbours),
-      answered_at_(directory.is_large_job() ? directory.job_size() : 0, -1h),
+LivenessGossip::LivenessGossip(const DetectorPart& common)
+    : DetectorPart(common),
+      answered_at_(directory_.is_large_job() ? directory_.job_size() : 0, -1h),
       answers_(burst_of_answers),
-      lots_(static_cast<std::uint32_t>(directory.self().agent_id.incarnation.value)) {}
+      lots_(static_cast<std::uint32_t>(directory_.self().agent_id.incarnation.value)) {}
 
 void LivenessGossip::start(Instant since) {
   Duration& until = heartbeat_writer_.tidings.gossip_until;
@@ -55,9 +50,7 @@ void LivenessGossip::turn_on() {
   if (std::exchange(is_on_, true)) return;
   leased_since_ = environment_.now - (lease_duration - timing::hurried_lease);
   pulled_at_ = environment_.now - tick_interval;
-  for (const Machine* neighbour : neighbours_)
-    heartbeat_writer_.send(neighbour->agent_id.address,
-                           heartbeat_writer_.heartbeat_for(*neighbour));
+  for (const Machine* neighbour : neighbours_) heartbeat_writer_.inform(*neighbour);
 }
 
 bool LivenessGossip::replaces_floods() const {

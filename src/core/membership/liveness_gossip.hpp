@@ -21,10 +21,9 @@
 
 namespace orrery::core {
 
-class LivenessGossip {
+class LivenessGossip : DetectorPart {
  public:
-  LivenessGossip(Environment& environment, Directory& directory, HeartbeatWriter& heartbeat_writer,
-                 const std::vector<Machine*>& neighbours);
+  explicit LivenessGossip(const DetectorPart& common);
 
   /// Turns gossip on throughout the job, or keeps it on. The job must be large. This agent may have
   /// missed news `since` then.
@@ -61,10 +60,6 @@ class LivenessGossip {
   wire::MachineId choose_partner();
   void pull();
 
-  Environment& environment_;
-  Directory& directory_;
-  HeartbeatWriter& heartbeat_writer_;
-  const std::vector<Machine*>& neighbours_;
   /// The job's age when each machine last answered. Unlike an agent's own clock, that age is put
   /// right by the first heartbeat after a pause that has stopped the clock. Empty in a small job.
   std::vector<Duration> answered_at_;

@@ -13,17 +13,11 @@ inline constexpr TimeLimit news_lifetime = lease_duration + at_most(1s);
 /// Shorter than `news_interval`, so that each repeat is passed on, and no copy of it is.
 inline constexpr TimeLimit news_memory = at_most(800ms);
 
-class NewsFlood {
+class NewsFlood : DetectorPart {
  public:
-  NewsFlood(Environment& environment, Directory& directory, HeartbeatWriter& heartbeat_writer,
-            const std::vector<Machine*>& neighbours, DepartureNews& departure_news,
+  NewsFlood(const DetectorPart& common, DepartureNews& departure_news,
             LivenessGossip& liveness_gossip)
-      : environment_(environment),
-        directory_(directory),
-        heartbeat_writer_(heartbeat_writer),
-        neighbours_(neighbours),
-        departure_news_(departure_news),
-        liveness_gossip_(liveness_gossip) {}
+      : DetectorPart(common), departure_news_(departure_news), liveness_gossip_(liveness_gossip) {}
 
   /// These two are about this machine, as in the Detector. `tick` repeats the first for a while.
   void announce_roster_change(bool overdue);
@@ -48,10 +42,6 @@ class NewsFlood {
   void flood(Machine& subject, std::uint32_t version, std::uint8_t hops, bool overdue,
              wire::NoticeKind kind = wire::NoticeKind::look);
 
-  Environment& environment_;
-  Directory& directory_;
-  HeartbeatWriter& heartbeat_writer_;
-  const std::vector<Machine*>& neighbours_;
   DepartureNews& departure_news_;
   LivenessGossip& liveness_gossip_;
   RecentNews recent_news_;

@@ -23,10 +23,9 @@
 
 namespace orrery::core {
 
-class SeatDispute {
+class SeatDispute : DetectorPart {
  public:
-  SeatDispute(Directory& directory, HeartbeatWriter& heartbeat_writer)
-      : directory_(directory), heartbeat_writer_(heartbeat_writer) {}
+  explicit SeatDispute(const DetectorPart& common) : DetectorPart(common) {}
 
   /// For every heartbeat of the job, after its job age has been adopted.
   void compare_clocks(const wire::Heartbeat& heartbeat);
@@ -62,8 +61,6 @@ class SeatDispute {
     return witness.met_at < rival_seated_at_;
   }
 
-  Directory& directory_;
-  HeartbeatWriter& heartbeat_writer_;
   State state_ = State::settled;
   Duration rival_seated_at_{};
   std::map<wire::MachineId, Witness> witnesses_;  ///< At most one for each machine of the job.

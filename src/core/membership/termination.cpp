@@ -50,10 +50,7 @@ void Termination::note_team_news(const wire::TeamNews& news) {
   HeartbeatWriter::Tidings& tidings = heartbeat_writer_.tidings;
   tidings.team_fate = std::max(tidings.team_fate, news.fate);
   tidings.does_last_work = news.does_last_work != 0;
-  for (Machine* neighbour : neighbours_) {
-    heartbeat_writer_.send(neighbour->agent_id.address,
-                           heartbeat_writer_.heartbeat_for(*neighbour));
-  }
+  for (Machine* neighbour : neighbours_) heartbeat_writer_.inform(*neighbour);
 }
 
 wire::TeamNews Termination::team_news() const {
@@ -84,8 +81,7 @@ bool Termination::exchange_farewells() {
   bool awaits_any = false;
   for (Machine* machine : roll_call_ ? directory_.met() : neighbours_) {
     if (!directory_.in_job(machine->id) || directory_.is_self(*machine)) continue;
-    if (first)
-      heartbeat_writer_.send(machine->agent_id.address, heartbeat_writer_.heartbeat_for(*machine));
+    if (first) heartbeat_writer_.inform(*machine);
     awaits_any |= !machine->said_farewell && expect_word_from(*machine);
   }
   return !awaits_any;
@@ -173,7 +169,7 @@ void Termination::count_finished() {
   if (roll_call_) directory_.meet_whole_job();
   for (const Machine* machine : roll_call_ ? directory_.met() : neighbours_) {
     if (directory_.in_job(machine->id) && !directory_.is_self(*machine))
-      heartbeat_writer_.send(machine->agent_id.address, heartbeat_writer_.heartbeat_for(*machine));
+      heartbeat_writer_.inform(*machine);
   }
 }
 

@@ -11,14 +11,9 @@
 
 namespace orrery::core {
 
-class Termination {
+class Termination : DetectorPart {
  public:
-  Termination(Environment& environment, Directory& directory, HeartbeatWriter& heartbeat_writer,
-              const std::vector<Machine*>& neighbours)
-      : environment_(environment),
-        directory_(directory),
-        heartbeat_writer_(heartbeat_writer),
-        neighbours_(neighbours) {}
+  explicit Termination(const DetectorPart& common) : DetectorPart(common) {}
 
   /// No rank will ever attach here again.
   void finish();
@@ -63,10 +58,6 @@ class Termination {
   void pass_stop_on();
   void hear_of_team(const Machine& machine, const wire::Heartbeat& heartbeat);
 
-  Environment& environment_;
-  Directory& directory_;
-  HeartbeatWriter& heartbeat_writer_;
-  const std::vector<Machine*>& neighbours_;
   std::size_t& finished_ = heartbeat_writer_.tidings.finished;
   bool& roll_call_ = heartbeat_writer_.tidings.roll_call;
   /// The other machines that do their last work, each with the seat of that start.
