@@ -11,33 +11,39 @@
 namespace orrery::team {
 namespace {
 
-// The fields of each structure, in their order on the wire.
-auto fields(Label& it) {
-  return std::tie(it.step, it.last);
-}
-auto fields(Checkpoint& it) {
-  return std::tie(it.id, it.label, it.shard_count);
-}
-auto fields(Transfer& it) {
-  return std::tie(it.shard, it.from, it.to);
-}
-auto fields(Relief& it) {
-  return std::tie(it.from, it.to);
-}
-auto fields(Ballot& it) {
-  return std::tie(it.round, it.leader);
-}
-auto fields(Doubt& it) {
-  return std::tie(it.peer, it.age_milliseconds, it.passes_probes);
-}
-auto fields(Hop& it) {
-  return std::tie(it.rank, it.cookie);
-}
-auto fields(Casualty& it) {
-  return std::tie(it.rank, it.missing_from, it.machine, it.toll);
-}
-auto fields(Deaths& it) {
-  return std::tie(it.ranks, it.slots);
+template <typename Value, typename... Kinds>
+concept Among = (std::is_same_v<Value, Kinds> || ...);
+
+/// The fields of these are written in the order of their declarations.
+template <typename Value>
+concept Simple =
+    Among<Value, Label, Checkpoint, Transfer, Relief, Ballot, Doubt, Hop, Casualty, Deaths, Revoke,
+          Released, CatchUp, Hello, Ready, Confirmed, Paces::Trial, Paces, Probe, Ended>;
+
+struct AnyField {
+  template <typename Field>
+  operator Field() const;  // NOLINT(*-explicit-*)
+};
+
+/// The fields of a structure, in their order on the wire. It has as many as it takes initializers.
+template <Simple Value>
+auto fields([[maybe_unused]] Value& it) {
+  constexpr AnyField any;
+  if constexpr (requires { Value{any, any, any, any}; }) {
+    auto& [first, second, third, fourth] = it;
+    return std::tie(first, second, third, fourth);
+  } else if constexpr (requires { Value{any, any, any}; }) {
+    auto& [first, second, third] = it;
+    return std::tie(first, second, third);
+  } else if constexpr (requires { Value{any, any}; }) {
+    auto& [first, second] = it;
+    return std::tie(first, second);
+  } else if constexpr (!std::is_empty_v<Value>) {
+    auto& [only] = it;
+    return std::tie(only);
+  } else {
+    return std::tie();
+  }
 }
 /// All but the entries and the holders, which are written as differences.
 auto fields(View& it) {
@@ -59,40 +65,9 @@ auto fields(SweepReply& it) {
   return std::tie(it.phase, it.ballot, it.path, it.promises, it.acks, it.refused_for,
                   it.is_partial);
 }
-auto fields(Revoke& /*it*/) {
-  return std::tie();
-}
-auto fields(Released& /*it*/) {
-  return std::tie();
-}
-auto fields(CatchUp& it) {
-  return std::tie(it.view);
-}
-auto fields(Hello& it) {
-  return std::tie(it.token, it.repair, it.trial);
-}
-auto fields(Ready& it) {
-  return std::tie(it.sequence, it.label, it.repair, it.is_paused);
-}
-auto fields(Confirmed& it) {
-  return std::tie(it.sequence, it.shard_mebibytes, it.asks_for_trial);
-}
 auto fields(Paces::Machine& it) {
   return std::tie(it.speaker, it.pace.stolen, it.pace.ranks, it.pace.links);
 }
-auto fields(Paces::Trial& it) {
-  return std::tie(it.rank, it.lost);
-}
-auto fields(Paces& it) {
-  return std::tie(it.machines, it.trials);
-}
-auto fields(Probe& it) {
-  return std::tie(it.failed_in, it.is_answer, it.padding);
-}
-auto fields(Ended& it) {
-  return std::tie(it.outcome, it.finished_in, it.is_answer);
-}
-
 template <typename Value>
 concept Structure = requires(Value& value) { fields(value); };
 
