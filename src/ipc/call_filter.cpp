@@ -7,7 +7,6 @@
 
 #include <array>
 #include <csignal>
-#include <fstream>
 #include <string>
 
 #include "base/proc_files.hpp"
@@ -15,14 +14,11 @@
 namespace orrery::ipc {
 namespace {
 
-/// The lines of a status that give the mode, and from Linux 5.9 the number of filters.
-std::string filters_in(const std::string& path) {
-  std::ifstream status(path);
-  std::string found;
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("Seccomp")) found += line;
-  }
-  return found;
+/// What a status gives as the mode, and from Linux 5.9 as the number of filters.
+auto filters_in(const Descriptor& status) {
+  const std::string text = proc::text_of(status);
+  return std::pair{proc::number_after("\nSeccomp:\t", text),
+                   proc::number_after("\nSeccomp_filters:\t", text)};
 }
 
 bool has_any_filter() {
@@ -53,9 +49,9 @@ bool child_survives() {
 }  // namespace
 
 bool survives_splicing(std::optional<pid_t> survivor) {
-  const std::string own = filters_in("/proc/thread-self/status");
-  if (own.starts_with("Seccomp:\t0")) return true;
-  if (survivor) return own == filters_in(fmt::format("/proc/{}/status", *survivor));
+  const auto own = filters_in(proc::open("/proc/thread-self/status"));
+  if (own.first == 0) return true;
+  if (survivor) return own == filters_in(proc::open("/proc/{}/status", *survivor));
   return child_survives();
 }
 

@@ -48,10 +48,16 @@ constexpr std::uint64_t bit_of(Use use) {
   return rights.at(static_cast<std::size_t>(use)).bit;
 }
 
-constexpr std::uint64_t all_rights = bit_of(Use::read) | bit_of(Use::write) | bit_of(Use::share);
+std::uint64_t rights_for(const MemoryMap::Wanted& wanted) {
+  const Use* use = std::get_if<Use>(&wanted);
+  return use != nullptr ? bit_of(*use)
+                        : bit_of(Use::read) | bit_of(Use::write) | bit_of(Use::share);
+}
 
-bool shows(const Query& mapping, const std::optional<SharedFile>& file) {
-  return !file || (mapping.inode == file->inode && mapping.start - mapping.offset == file->address);
+bool shows(const Query& mapping, const MemoryMap::Wanted& wanted) {
+  const SharedFile* file = std::get_if<SharedFile>(&wanted);
+  return file == nullptr ||
+         (mapping.inode == file->inode && mapping.start - mapping.offset == file->address);
 }
 
 FilePlace place_in(const Query& mapping, std::uint64_t address) {
@@ -178,27 +184,11 @@ SharedFile SharedFile::at(std::uint64_t address, const Descriptor& file) {
   return {address, ::fstat(file.get(), &status) == 0 ? status.st_ino : 0};
 }
 
-std::optional<bool> MemoryMap::ask(wire::Extent memory, Use use) const {
-  return ask_for(memory, {bit_of(use)});
-}
-
 std::optional<std::uint64_t> MemoryMap::ask_for_first_mapping(wire::Extent memory, Use use) const {
   Query query{.wanted_rights = bit_of(use), .address = memory.address};
   if (::ioctl(file_.get(), query_request, &query) != 0)
     return errno == ENOENT ? std::optional<std::uint64_t>{0} : std::nullopt;
   return std::min(query.end - memory.address, memory.length);
-}
-
-std::optional<bool> MemoryMap::look_up(wire::Extent memory, Use use) const {
-  return look_for(memory, {bit_of(use)});
-}
-
-std::optional<bool> MemoryMap::ask_about_file(wire::Extent memory, SharedFile file) const {
-  return ask_for(memory, {all_rights, file});
-}
-
-std::optional<bool> MemoryMap::look_up_file(wire::Extent memory, SharedFile file) const {
-  return look_for(memory, {all_rights, file});
 }
 
 std::vector<wire::Extent> MemoryMap::mappings_of_others(std::string_view name,
@@ -242,18 +232,18 @@ std::string MemoryMap::read_text() const {
   return text;
 }
 
-std::optional<bool> MemoryMap::ask_for(wire::Extent memory, const Wanted& wanted) const {
+std::optional<bool> MemoryMap::ask(wire::Extent memory, const Wanted& wanted) const {
   for (std::uint64_t next = memory.address; next - memory.address < memory.length;) {
-    Query query{.wanted_rights = wanted.rights, .address = next};
+    Query query{.wanted_rights = rights_for(wanted), .address = next};
     if (::ioctl(file_.get(), query_request, &query) != 0)
       return errno == ENOENT ? std::optional{false} : std::nullopt;
-    if (!shows(query, wanted.file)) return false;
+    if (!shows(query, wanted)) return false;
     next = query.end;
   }
   return true;
 }
 
-std::optional<bool> MemoryMap::look_for(wire::Extent memory, const Wanted& wanted) const {
+std::optional<bool> MemoryMap::look_up(wire::Extent memory, const Wanted& wanted) const {
   const std::string text = read_text();
   if (text.empty()) return std::nullopt;
   std::uint64_t next = memory.address;
@@ -261,7 +251,7 @@ std::optional<bool> MemoryMap::look_for(wire::Extent memory, const Wanted& wante
     const auto listed = parse(take_field(rest, '\n'));
     if (!listed || listed->start > next) return false;
     if (listed->end <= next) continue;
-    if ((wanted.rights & ~listed->rights) != 0 || !shows(*listed, wanted.file)) return false;
+    if ((rights_for(wanted) & ~listed->rights) != 0 || !shows(*listed, wanted)) return false;
     next = listed->end;
   }
   return true;

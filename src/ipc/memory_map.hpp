@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/descriptor.hpp"
@@ -32,6 +33,9 @@ struct FilePlace {
 /// A look touches no page, so it is as cheap for a gigabyte as for a byte. Any thread may call.
 class MemoryMap {
  public:
+  /// What every mapping must have: the right to one use, or else that file to read and write.
+  using Wanted = std::variant<Use, SharedFile>;
+
   static MemoryMap of_this_process();
 
   MemoryMap() = default;
@@ -46,15 +50,12 @@ class MemoryMap {
     return answer ? answer : look_up(memory, use);
   }
   /// The quick half of `allows`, which needs Linux 6.11.
-  [[nodiscard]] std::optional<bool> ask(wire::Extent memory, Use use) const;
+  [[nodiscard]] std::optional<bool> ask(wire::Extent memory, const Wanted& wanted) const;
   /// As quick: how much of it lies in its first mapping. That is 0 without the right to that use.
   [[nodiscard]] std::optional<std::uint64_t> ask_for_first_mapping(wire::Extent memory,
                                                                    Use use) const;
   /// The slow half, which reads the list as text.
-  [[nodiscard]] std::optional<bool> look_up(wire::Extent memory, Use use) const;
-  /// Whether `memory` still shows that file, to read and write, in either of those ways.
-  [[nodiscard]] std::optional<bool> ask_about_file(wire::Extent memory, SharedFile file) const;
-  [[nodiscard]] std::optional<bool> look_up_file(wire::Extent memory, SharedFile file) const;
+  [[nodiscard]] std::optional<bool> look_up(wire::Extent memory, const Wanted& wanted) const;
   /// Where the text lists files of that name, other than the one with that inode.
   [[nodiscard]] std::vector<wire::Extent> mappings_of_others(std::string_view name,
                                                              std::uint64_t inode) const;
@@ -74,20 +75,12 @@ class MemoryMap {
   static constexpr std::uint64_t unknown_file = UINT64_MAX - 1;
 
  private:
-  /// What every mapping must have.
-  struct Wanted {
-    std::uint64_t rights;
-    std::optional<SharedFile> file;
-  };
-
   struct Reading {
     std::mutex mutex;  ///< Two readers of the text would make each other lose their place.
     std::atomic<bool> found_long = false;
   };
 
   [[nodiscard]] std::string read_text() const;
-  [[nodiscard]] std::optional<bool> ask_for(wire::Extent memory, const Wanted& wanted) const;
-  [[nodiscard]] std::optional<bool> look_for(wire::Extent memory, const Wanted& wanted) const;
 
   Descriptor file_;
   std::unique_ptr<Reading> reading_ = std::make_unique<Reading>();

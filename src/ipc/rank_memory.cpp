@@ -51,14 +51,14 @@ std::byte* RankMemory::in_arena(wire::Extent memory) const {
 std::byte* RankMemory::shared_by_query(wire::Extent memory) const {
   std::byte* view = in_arena(memory);
   if (view == nullptr) return nullptr;
-  return parts_.map.ask_about_file(memory, parts_.arena_file).value_or(false) ? view : nullptr;
+  return parts_.map.ask(memory, parts_.arena_file).value_or(false) ? view : nullptr;
 }
 
 std::byte* RankMemory::shared(wire::Extent memory) const {
   std::byte* view = in_arena(memory);
   if (view == nullptr) return nullptr;
-  auto answer = parts_.map.ask_about_file(memory, parts_.arena_file);
-  if (!answer && !parts_.map.is_long()) answer = parts_.map.look_up_file(memory, parts_.arena_file);
+  auto answer = parts_.map.ask(memory, parts_.arena_file);
+  if (!answer && !parts_.map.is_long()) answer = parts_.map.look_up(memory, parts_.arena_file);
   return answer.value_or(false) ? view : nullptr;
 }
 

@@ -22,9 +22,9 @@ TEST(MemoryMap, FindsWhereASharedFileIsHiddenOrProtected) {
   for (std::size_t number = 0; number < 7; ++number) {
     const wire::Extent memory{address_of(page(number)), page_bytes};
     const bool is_intact = number % 2 == 0;
-    EXPECT_EQ(map.look_up_file(memory, file), is_intact);
-    EXPECT_EQ(map.ask_about_file(memory, file).value_or(is_intact), is_intact);
-    EXPECT_EQ(map.look_up_file({memory.address, 2 * page_bytes}, file), number == 6);
+    EXPECT_EQ(map.look_up(memory, file), is_intact);
+    EXPECT_EQ(map.ask(memory, file).value_or(is_intact), is_intact);
+    EXPECT_EQ(map.look_up({memory.address, 2 * page_bytes}, file), number == 6);
   }
 }
 
