@@ -13,7 +13,7 @@ namespace orrery {
 
 /// The file's first line is the sum of the cores' lines, which follow it.
 std::vector<CoreCounts> read_core_counts() {
-  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen("/proc/stat", "re"), std::fclose);
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(::fopen64("/proc/stat", "re"), std::fclose);
   std::array<char, 256> line{};
   const auto read_line = [&] {
     return std::fgets(line.data(), line.size(), file.get()) != nullptr;
@@ -22,13 +22,14 @@ std::vector<CoreCounts> read_core_counts() {
   const double tick = 1.0 / static_cast<double>(::sysconf(_SC_CLK_TCK));
   std::vector<CoreCounts> cores;
   unsigned core = 0;
-  unsigned long idle = 0, disk = 0, hard = 0, soft = 0, stolen = 0;
+  unsigned long user = 0, nice = 0, system = 0, idle = 0, disk = 0, hard = 0, soft = 0, stolen = 0;
   while (read_line() &&
-         std::sscanf(line.data(), "cpu%u %*u %*u %*u %lu %lu %lu %lu %lu", &core, &idle, &disk,
-                     &hard, &soft, &stolen) == 6 &&
+         std::sscanf(line.data(), "cpu%u %lu %lu %lu %lu %lu %lu %lu %lu", &core, &user, &nice,
+                     &system, &idle, &disk, &hard, &soft, &stolen) == 9 &&
          core < CPU_SETSIZE) {
     cores.resize(core + 1);
-    cores[core] = {idle * tick, disk * tick, (hard + soft) * tick, stolen * tick};
+    cores[core] = {idle * tick, disk * tick, (hard + soft) * tick, stolen * tick,
+                   (user + nice + system) * tick};
   }
   return cores;
 }

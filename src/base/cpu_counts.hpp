@@ -15,6 +15,7 @@ struct CoreCounts {
   double disk = 0;  ///< Idle, while a thread that ran there waited for a disk.
   double interrupts = 0;
   double stolen = 0;  ///< By a hypervisor.
+  double work = 0;    ///< The rest.
 };
 
 /// By the kernel's number for the core. Empty if /proc doesn't show them.

@@ -68,15 +68,9 @@ const char* name_of_collective(Tag tag) {
 }
 
 const char* name(Activity activity) {
-  switch (activity) {
-    case Activity::send: return "send";
-    case Activity::receive: return "receive";
-    case Activity::probe: return "probe";
-    case Activity::read: return "read";
-    case Activity::write: return "write";
-    case Activity::atomic: return "atomic";
-  }
-  return "unknown";
+  using enum Operation;
+  constexpr std::array operations{send, receive, probe, read, write, atomic};
+  return activity <= Activity::atomic ? name(operations[static_cast<int>(activity)]) : "unknown";
 }
 
 const char* name(Wait wait) {

@@ -6,16 +6,13 @@
 #include <sys/uio.h>
 #include <sys/wait.h>
 
-#include <array>
 #include <cmath>
 #include <filesystem>
 #include <fstream>
-#include <map>
-#include <numeric>
-#include <sstream>
 #include <thread>
 
 #include "base/control_groups.hpp"
+#include "base/cpu_counts.hpp"
 #include "bootstrap/installation.hpp"
 #include "bootstrap/listen_address.hpp"
 #include "cli/doctor/checks.hpp"
@@ -31,58 +28,33 @@ std::optional<std::uint64_t> read_number(const char* path) {
   return std::ifstream(path) >> number ? std::optional{number} : std::nullopt;
 }
 
-/// What a core has done since the host started, in ticks of the kernel's clock.
-struct CoreTicks {
-  double idle = 0;
-  double total = 0;
-};
-
-/// A core's line reads "cpuN USER NICE SYSTEM IDLE IOWAIT IRQ SOFTIRQ STEAL ...".
-std::map<int, CoreTicks> read_core_ticks() {
-  std::map<int, CoreTicks> cores;
-  std::ifstream file("/proc/stat");
-  for (std::string line; std::getline(file, line) && line.starts_with("cpu");) {
-    if (line.starts_with("cpu ")) continue;
-    std::istringstream fields(line.substr(3));
-    int core = 0;
-    std::array<double, 8> ticks{};
-    fields >> core;
-    for (double& count : ticks) fields >> count;
-    cores[core] = {ticks[3] + ticks[4], std::reduce(ticks.begin(), ticks.end())};
-  }
-  return cores;
-}
-
 /// Watches these cores for a moment. The load average would count the host's other cores too.
 double count_busy_cores(const cpu_set_t& allowed) {
-  auto before = read_core_ticks();
+  const std::vector<CoreCounts> before = read_core_counts();
   std::this_thread::sleep_for(200ms);
+  const std::vector<CoreCounts> after = read_core_counts();
   double busy = 0;
-  for (const auto& [core, after] : read_core_ticks()) {
-    const double passed = after.total - before[core].total;
-    if (CPU_ISSET(core, &allowed) && passed > 0)
-      busy += 1 - (after.idle - before[core].idle) / passed;
+  for (std::size_t core = 0; core < std::min(before.size(), after.size()); ++core) {
+    const auto gain = [&](auto... counts) {
+      return ((after[core].*counts - before[core].*counts) + ...);
+    };
+    const double used = gain(&CoreCounts::work, &CoreCounts::interrupts, &CoreCounts::stolen);
+    if (CPU_ISSET(core, &allowed) && used > 0)
+      busy += used / (used + gain(&CoreCounts::idle, &CoreCounts::disk));
   }
   return std::round(busy);
 }
 
-std::uint64_t hard_limit(int resource) {
+rlimit limit_on(int resource) {
   rlimit limit{};
   ::getrlimit(resource, &limit);
-  return limit.rlim_max;
-}
-
-bool is_limited(int resource) {
-  rlimit limit{};
-  ::getrlimit(resource, &limit);
-  return limit.rlim_cur != RLIM_INFINITY;
+  return limit;
 }
 
 /// Nothing raises the soft limit. Root is exempt from it, but not the root of a user namespace, so
 /// this tries whether a limit of 0 has any effect.
 std::uint64_t limit_on_processes() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NPROC, &limit);
+  const rlimit limit = limit_on(RLIMIT_NPROC);
   const rlimit none{0, limit.rlim_max};
   if (::setrlimit(RLIMIT_NPROC, &none) != 0) return limit.rlim_cur;
   const pid_t child = ::fork();
@@ -179,8 +151,9 @@ HostFacts HostFacts::probe(const Settings& settings) {
   host.ptrace_scope =
       static_cast<int>(read_number("/proc/sys/kernel/yama/ptrace_scope").value_or(0));
 
-  host.open_files = hard_limit(RLIMIT_NOFILE);
-  host.memory_is_limited = is_limited(RLIMIT_AS) || is_limited(RLIMIT_DATA);
+  host.open_files = limit_on(RLIMIT_NOFILE).rlim_max;
+  host.memory_is_limited =
+      std::min(limit_on(RLIMIT_AS).rlim_cur, limit_on(RLIMIT_DATA).rlim_cur) != RLIM_INFINITY;
   host.tasks =
       std::min({limit_on_processes(), read_number("/proc/sys/kernel/pid_max").value_or(UINT64_MAX),
                 GroupLimits::of_this_process().tasks});
