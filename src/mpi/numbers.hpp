@@ -60,7 +60,7 @@ class Backoff {
 /// steps.
 inline void await_local_group(MPI_Comm parent) {
   MPI_Comm local = OMPI_COMM_IS_INTER(parent) ? parent->c_local_comm : parent;
-  local->c_coll->coll_barrier(local, local->c_coll->coll_barrier_module);
+  ORRERY_COLLECTIVE(barrier, local);
 }
 
 /// Makes a communicator that has no number yet. A `copy` gets the parent's attributes and topology.

@@ -44,6 +44,11 @@ extern "C" {
 #include <opal/runtime/opal_progress.h>
 // clang-format on
 
+/// Calls that entry of the communicator's table of collectives, past the checks of arguments.
+#define ORRERY_COLLECTIVE(name, comm, ...)                      \
+  (comm)->c_coll->coll_##name(__VA_ARGS__ __VA_OPT__(, )(comm), \
+                              (comm)->c_coll->coll_##name##_module)
+
 // Below, what the two versions spell differently gets one name.
 #if OMPI_MAJOR_VERSION < 5
 #include <opal/mca/event/event.h>

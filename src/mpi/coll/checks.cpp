@@ -102,7 +102,7 @@ int checked(Arguments... arguments) {
     return pml::error_of_loss;
   }
   const std::uint64_t failures = messenger.failures();
-  const int error = (home.unchecked_collectives.*entry)(arguments...);
+  const int error = (coll::Module::of(comm).unchecked.*entry)(arguments...);
   const bool harmed = blocking && messenger.failures() != failures && home.broken();
   if (error == MPI_SUCCESS && !harmed) return error;
   if (!harmed && error == MPI_ERR_TRUNCATE && outlasts_truncation<entry>) {
@@ -121,7 +121,7 @@ int supervised(Arguments... arguments) {
   coll::Holds holds;
   hold_objects<entry>(holds, arguments...);
   ++coll::Module::of(comm).entries;
-  const auto call = coll::Module::of(comm).unsupervised.*entry;
+  const auto call = coll::Module::of(comm).unchecked.*entry;
   coll::Supervisor* supervisor = coll::Supervisor::instance;
   if (supervisor == nullptr) return call(arguments...);
   if (!supervisor->enter(comm, blocking, is_landmark<entry>)) return MPI_ERR_OTHER;
@@ -146,8 +146,7 @@ void check(Table& table) {
 }  // namespace
 
 void check_collectives(MPI_Comm comm, coll::Module& module) {
-  (pml::Messenger::instance != nullptr ? pml::Communicator::of(comm)->unchecked_collectives
-                                       : module.unsupervised) = *comm->c_coll;
+  module.unchecked = *comm->c_coll;
   check<ORRERY_FORMS(allgather), ORRERY_FORMS(allgatherv), ORRERY_FORMS(allreduce),
         ORRERY_FORMS(alltoall), ORRERY_FORMS(alltoallv), ORRERY_FORMS(alltoallw),
         ORRERY_FORMS(barrier), ORRERY_FORMS(bcast), ORRERY_FORMS(exscan), ORRERY_FORMS(gather),

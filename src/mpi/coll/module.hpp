@@ -54,8 +54,8 @@ struct Module : mca_coll_base_module_t {
   /// Over Orrery, the mended ones that are made of messages. They get the calls that aren't routed
   /// to Orrery's collectives.
   Table of_messages;
-  /// On Open MPI's own transports, the mended ones, around which the Supervisor's checks are put.
-  Table unsupervised;
+  /// The mended ones, around which the checks for losses are put.
+  Table unchecked;
   /// How many tags have been reserved, for each root that `Schedule::reserve_channel` was given.
   std::map<int, std::uint32_t> reserved_tags;
   Standing standing;

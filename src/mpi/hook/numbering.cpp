@@ -41,9 +41,8 @@ void merge(Proposal& own, const Proposal& heard) {
 
 int allreduce(Proposal& proposal, MPI_Comm comm) {
   Proposal heard{};
-  const int error =
-      comm->c_coll->coll_allreduce(proposal.data(), heard.data(), std::ssize(heard), MPI_INT,
-                                   MPI_MAX, comm, comm->c_coll->coll_allreduce_module);
+  const int error = ORRERY_COLLECTIVE(allreduce, comm, proposal.data(), heard.data(),
+                                      std::ssize(heard), MPI_INT, MPI_MAX);
   merge(proposal, heard);
   return error;
 }
@@ -71,8 +70,7 @@ int compare_through_leaders(Proposal& proposal, MPI_Comm local, int leader, MPI_
   if (error == OMPI_SUCCESS && ompi_comm_rank(local) == leader)
     error = trade(proposal, other_leader, other_leader, leaders_tag, bridge);
   if (error != OMPI_SUCCESS) return error;
-  return local->c_coll->coll_bcast(proposal.data(), std::ssize(proposal), MPI_INT, leader, local,
-                                   local->c_coll->coll_bcast_module);
+  return ORRERY_COLLECTIVE(bcast, local, proposal.data(), std::ssize(proposal), MPI_INT, leader);
 }
 
 /// By dissemination, which suits a maximum since a value may count twice.

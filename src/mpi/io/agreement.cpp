@@ -29,8 +29,7 @@ int open_unanimously(MPI_Comm comm, const char* name, int mode, opal_info_t* hin
 
 int agree_on(int own_error, MPI_Comm comm) {
   int failed = own_error != OMPI_SUCCESS ? 1 : 0;
-  const int error = comm->c_coll->coll_allreduce(MPI_IN_PLACE, &failed, 1, MPI_INT, MPI_MAX, comm,
-                                                 comm->c_coll->coll_allreduce_module);
+  const int error = ORRERY_COLLECTIVE(allreduce, comm, MPI_IN_PLACE, &failed, 1, MPI_INT, MPI_MAX);
   if (own_error != OMPI_SUCCESS) return own_error;
   if (error != OMPI_SUCCESS) return error;
   return failed != 0 ? MPI_ERR_IO : OMPI_SUCCESS;
@@ -38,9 +37,8 @@ int agree_on(int own_error, MPI_Comm comm) {
 
 int require_same(std::int64_t first, std::int64_t second, MPI_Comm comm) {
   std::array highest{first, ~first, second, ~second};
-  const int error =
-      comm->c_coll->coll_allreduce(MPI_IN_PLACE, highest.data(), highest.size(), MPI_INT64_T,
-                                   MPI_MAX, comm, comm->c_coll->coll_allreduce_module);
+  const int error = ORRERY_COLLECTIVE(allreduce, comm, MPI_IN_PLACE, highest.data(), highest.size(),
+                                      MPI_INT64_T, MPI_MAX);
   if (error != OMPI_SUCCESS) return error;
   return highest[0] == ~highest[1] && highest[2] == ~highest[3] ? OMPI_SUCCESS : MPI_ERR_NOT_SAME;
 }

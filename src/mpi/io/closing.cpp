@@ -13,10 +13,6 @@ namespace {
 
 std::atomic<mca_io_base_module_file_close_fn_t> own_close = nullptr;
 
-bool have_all_come(MPI_Comm comm) {
-  return comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module) == OMPI_SUCCESS;
-}
-
 /// After a loss the members close at different times, so the name may be a newer file's by now.
 void remove_name(const ompio_file_t& state) {
   struct stat opened {};
@@ -33,14 +29,14 @@ int close(MPI_File file) {
   auto* pointer = static_cast<sharedfp::SharedPointer*>(state.f_sharedfp_data);
   bool is_used_afar = pointer != nullptr && !pointer->close();
   free_member_locks(state);
-  const bool are_all_done = have_all_come(state.f_comm);
+  const bool are_all_done = ORRERY_COLLECTIVE(barrier, state.f_comm) == OMPI_SUCCESS;
   if (is_used_afar && !are_all_done) is_used_afar = !pointer->close_again();
   if ((state.f_amode & MPI_MODE_DELETE_ON_CLOSE) != 0 && has_descriptor(file)) {
     state.f_amode &= ~MPI_MODE_DELETE_ON_CLOSE;
     // On NFS, a file that loses its name is taken from the other machines that have it open.
     const bool outlives_name = (state.f_flags & OMPIO_LOCK_NEVER) != 0;
     if (are_all_done || outlives_name || !is_used_afar) remove_name(state);
-    if (are_all_done) have_all_come(state.f_comm);
+    if (are_all_done) ORRERY_COLLECTIVE(barrier, state.f_comm);
   }
   // The communicator is the file's own, and ends with it.
   state.f_comm->c_coll->coll_barrier = [](auto...) -> int { return OMPI_SUCCESS; };

@@ -4,8 +4,6 @@
 // present view's start and leaves out its holes. It also looks before every member has moved it.
 #include "mpi/io/take_over.hpp"
 
-#include "mpi/io/ompio.hpp"
-
 namespace orrery::mpi::io {
 namespace {
 
@@ -33,8 +31,7 @@ int set_view(MPI_File file, MPI_Offset start, MPI_Datatype unit, MPI_Datatype pa
     // The communicator in the handle is the program's own, on which another thread may be in a
     // collective. This one is a duplicate.
     MPI_Comm comm = state_of(file).f_comm;
-    if (const int error = comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module))
-      return error;
+    if (const int error = ORRERY_COLLECTIVE(barrier, comm)) return error;
     if (const int error = agree_on(locate_pointer(file, start), comm)) return error;
   }
   return own_set_view.load()(file, start, unit, pattern, representation, hints);

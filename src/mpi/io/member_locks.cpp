@@ -48,8 +48,8 @@ void make_member_locks(ompio_file_t& state) {
   if (locks_of(state)) return;
   MPI_Comm comm = state.f_comm;
   int writes = (state.f_amode & MPI_MODE_RDONLY) == 0 ? 1 : 0;
-  if (comm->c_coll->coll_allreduce(MPI_IN_PLACE, &writes, 1, MPI_INT, MPI_MAX, comm,
-                                   comm->c_coll->coll_allreduce_module) != OMPI_SUCCESS) {
+  if (ORRERY_COLLECTIVE(allreduce, comm, MPI_IN_PLACE, &writes, 1, MPI_INT, MPI_MAX) !=
+      OMPI_SUCCESS) {
     return;
   }
   MemberLocks locks;

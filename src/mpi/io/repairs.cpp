@@ -3,8 +3,6 @@
 
 #include <fcntl.h>
 
-#include "mpi/io/ompio.hpp"
-
 namespace orrery::mpi::io {
 namespace {
 
@@ -80,11 +78,9 @@ int set_space_aside(int descriptor, MPI_Offset size) {
 /// write too, so the members' earlier writes must be over.
 int preallocate(MPI_File file, MPI_Offset size) {
   const ompio_file_t& state = state_of(file);
-  const mca_coll_base_comm_coll_t& calls = *state.f_comm->c_coll;
   if (const int error = require_same(size, 0, state.f_comm)) return error;
   int outcome = state.f_rank == 0 ? set_space_aside(state.fd, size) : OMPI_SUCCESS;
-  const int error =
-      calls.coll_bcast(&outcome, 1, MPI_INT, 0, state.f_comm, calls.coll_bcast_module);
+  const int error = ORRERY_COLLECTIVE(bcast, state.f_comm, &outcome, 1, MPI_INT, 0);
   return error != OMPI_SUCCESS ? error : outcome;
 }
 

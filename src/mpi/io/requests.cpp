@@ -6,8 +6,6 @@
 
 #include <utility>
 
-#include "mpi/io/ompio.hpp"
-
 namespace orrery::mpi::io {
 namespace {
 

@@ -162,9 +162,6 @@ class Communicator {
   /// Why this member has revoked the collectives, until a call has told the program.
   std::atomic<int> own_error = MPI_SUCCESS;
 
-  /// As Open MPI has chosen them.
-  mca_coll_base_comm_coll_t unchecked_collectives{};
-
  private:
   static constexpr std::uint32_t spare_contexts = 64;
 

@@ -140,8 +140,8 @@ Introduction meet_leader(MPI_Comm local, MPI_Comm bridge, int leader, int tag) {
 bool spread(Introduction& news, MPI_Comm local, int leader) {
   const auto broadcast = [&](auto& values) {
     const auto bytes = std::as_writable_bytes(std::span(values));
-    return local->c_coll->coll_bcast(bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE, leader,
-                                     local, local->c_coll->coll_bcast_module) == MPI_SUCCESS;
+    return ORRERY_COLLECTIVE(bcast, local, bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE,
+                             leader) == MPI_SUCCESS;
   };
   std::array<std::uint64_t, 3> head{news.purpose, news.members.size(), news.on_bridge.size()};
   if (!broadcast(head) || head[1] == 0) return false;
@@ -214,7 +214,7 @@ int disconnect(MPI_Comm* handle) {
   MPI_Comm comm = handle != nullptr ? *handle : MPI_COMM_NULL;
   if (handle == nullptr || ompi_comm_invalid(comm) || comm == world || comm == MPI_COMM_SELF)
     return OMPI_ERRHANDLER_INVOKE(world, MPI_ERR_COMM, name);
-  int error = comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module);
+  int error = ORRERY_COLLECTIVE(barrier, comm);
   if (error != MPI_SUCCESS) {
     Messenger::instance->note_report(comm, MPI_PROC_NULL, some_collective_tag);
     error = OMPI_ERRHANDLER_INVOKE(comm, error, name);

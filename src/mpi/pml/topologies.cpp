@@ -165,9 +165,8 @@ int pass_round(std::span<const Arc> arcs, std::int64_t first, std::int64_t total
     const std::int64_t end = std::min(start + std::ssize(some), first + std::ssize(arcs));
     for (std::int64_t place = std::max(start, first); place < end; ++place)
       some[place - start] = arcs[place - first];
-    const int error =
-        comm->c_coll->coll_allreduce(MPI_IN_PLACE, some.data(), 3 * static_cast<int>(some.size()),
-                                     MPI_INT, MPI_BOR, comm, comm->c_coll->coll_allreduce_module);
+    const int error = ORRERY_COLLECTIVE(allreduce, comm, MPI_IN_PLACE, some.data(),
+                                        3 * static_cast<int>(some.size()), MPI_INT, MPI_BOR);
     if (error != OMPI_SUCCESS) return error;
     for (const Arc& arc : some) {
       if (arc.destination == ompi_comm_rank(comm)) in.add({arc.source, arc.weight});
@@ -195,9 +194,8 @@ int shift(std::span<const int> out, std::span<int> in, int distance, MPI_Comm co
   std::vector<int> in_counts(size);
   out_counts[(ompi_comm_rank(comm) + distance) % size] = static_cast<int>(out.size());
   in_counts[(ompi_comm_rank(comm) + size - distance) % size] = static_cast<int>(in.size());
-  return comm->c_coll->coll_alltoallw(out.data(), out_counts.data(), starts.data(), types.data(),
-                                      in.data(), in_counts.data(), starts.data(), types.data(),
-                                      comm, comm->c_coll->coll_alltoallw_module);
+  return ORRERY_COLLECTIVE(alltoallw, comm, out.data(), out_counts.data(), starts.data(),
+                           types.data(), in.data(), in_counts.data(), starts.data(), types.data());
 }
 
 std::span<int> as_integers(std::span<Parcel> parcels) {
@@ -246,8 +244,7 @@ int find_neighbours(std::span<const Arc> arcs, MPI_Comm comm, Neighbours& in, Ne
   if (ompi_comm_size(comm) <= few_members) return hand_out(arcs, comm, in, out);
   const int own = static_cast<int>(arcs.size());
   std::vector<int> counts(ompi_comm_size(comm));
-  const int error = comm->c_coll->coll_allgather(&own, 1, MPI_INT, counts.data(), 1, MPI_INT, comm,
-                                                 comm->c_coll->coll_allgather_module);
+  const int error = ORRERY_COLLECTIVE(allgather, comm, &own, 1, MPI_INT, counts.data(), 1, MPI_INT);
   if (error != OMPI_SUCCESS) return error;
   const auto sum_before = [&](int rank) {
     return std::accumulate(counts.begin(), counts.begin() + rank, std::int64_t{0});
@@ -266,8 +263,7 @@ int check_ends(std::span<const int> sources, std::span<const int> destinations, 
       std::ranges::any_of(sources, is_stranger) || std::ranges::any_of(destinations, is_stranger);
   const int own = wrong ? 1 : 0;
   int any = 0;
-  const int error = comm->c_coll->coll_allreduce(&own, &any, 1, MPI_INT, MPI_MAX, comm,
-                                                 comm->c_coll->coll_allreduce_module);
+  const int error = ORRERY_COLLECTIVE(allreduce, comm, &own, &any, 1, MPI_INT, MPI_MAX);
   return error == OMPI_SUCCESS && any != 0 ? MPI_ERR_RANK : error;
 }
 

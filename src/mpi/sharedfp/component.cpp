@@ -7,7 +7,6 @@
 #include <numeric>
 #include <vector>
 
-#include "mpi/io/ompio.hpp"
 #include "mpi/io/take_over.hpp"
 #include "mpi/sharedfp/shared_pointer.hpp"
 #include "mpi/version.hpp"
@@ -34,8 +33,7 @@ tl::expected<Position, int> at_root(MPI_Comm comm, const auto& action) {
     const Position position = action();
     (position ? bytes : error) = position ? *position : position.error();
   }
-  const int failure = comm->c_coll->coll_bcast(outcome.data(), outcome.size(), MPI_OFFSET, 0, comm,
-                                               comm->c_coll->coll_bcast_module);
+  const int failure = ORRERY_COLLECTIVE(bcast, comm, outcome.data(), outcome.size(), MPI_OFFSET, 0);
   if (failure != OMPI_SUCCESS) return tl::unexpected(failure);
   return error == OMPI_SUCCESS ? Position(bytes)
                                : Position(tl::unexpected(static_cast<int>(error)));
@@ -49,8 +47,7 @@ Position place_in_order(ompio_file_t* state, MPI_Offset bytes) {
   MPI_Comm comm = state->f_comm;
   std::vector<MPI_Offset> lengths(state->f_size);
   const int error =
-      comm->c_coll->coll_allgather(&bytes, 1, MPI_OFFSET, lengths.data(), 1, MPI_OFFSET, comm,
-                                   comm->c_coll->coll_allgather_module);
+      ORRERY_COLLECTIVE(allgather, comm, &bytes, 1, MPI_OFFSET, lengths.data(), 1, MPI_OFFSET);
   if (error != OMPI_SUCCESS) return tl::unexpected(error);
   const auto sum_before = [&](int rank) {
     return std::reduce(lengths.begin(), lengths.begin() + rank);
@@ -104,8 +101,7 @@ int seek(ompio_file_t* state, MPI_Offset offset, int whence) {
   const auto give_up = [&](int error) {
     return pointer_of(state).give_up_move() ? error : OMPI_SUCCESS;
   };
-  if (const int error = comm->c_coll->coll_barrier(comm, comm->c_coll->coll_barrier_module))
-    return give_up(error);
+  if (const int error = ORRERY_COLLECTIVE(barrier, comm)) return give_up(error);
   const auto move_from = [&](MPI_Offset origin) -> Position {
     const MPI_Offset goal = origin + offset * unit_of(state);
     return goal < 0 ? tl::unexpected(MPI_ERR_ARG) : pointer_of(state).move_to(goal);
