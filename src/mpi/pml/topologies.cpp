@@ -66,17 +66,19 @@ int* copy_of(const int* values, int count) {
   return copy;
 }
 
+int give_up(mca_topo_base_module_t* module, int error, MPI_Comm* result) {
+  *result = MPI_COMM_NULL;
+  OBJ_RELEASE(module);
+  return error;
+}
+
 /// The module belongs to the new communicator, or else is released.
 int create_adjacent(mca_topo_base_module_t* module, MPI_Comm parent, int in_degree,
                     const int* sources, const int* in_weights, int out_degree,
                     const int* destinations, const int* out_weights, opal_info_t* hints,
                     int reorder, MPI_Comm* result) {
-  *result = MPI_COMM_NULL;
-  if (const int error = duplicate_without_attributes(parent, hints, result);
-      error != OMPI_SUCCESS) {
-    OBJ_RELEASE(module);
-    return error;
-  }
+  if (const int error = duplicate_without_attributes(parent, hints, result))
+    return give_up(module, error, result);
   auto* graph = OBJ_NEW(mca_topo_base_comm_dist_graph_2_2_0_t);
   graph->indegree = in_degree;
   graph->in = copy_of(sources, in_degree);
@@ -92,51 +94,6 @@ int create_adjacent(mca_topo_base_module_t* module, MPI_Comm parent, int in_degr
   return OMPI_SUCCESS;
 }
 
-/// An edge, as the rank at one of its ends sees it. It travels as an MPI_2INT.
-struct Edge {
-  int neighbour;
-  int weight;
-};
-
-/// By the rank that is to have them.
-using Edges = std::vector<std::vector<Edge>>;
-
-struct Neighbours {
-  void add(Edge edge) {
-    ranks.push_back(edge.neighbour);
-    weights.push_back(edge.weight);
-  }
-
-  std::vector<int> ranks;
-  std::vector<int> weights;
-};
-
-std::vector<int> starts_of(const std::vector<int>& counts) {
-  std::vector<int> starts(counts.size());
-  std::exclusive_scan(counts.begin(), counts.end(), starts.begin(), 0);
-  return starts;
-}
-
-int distribute(const Edges& edges, MPI_Comm comm, Neighbours& own) {
-  const mca_coll_base_comm_coll_t& table = *comm->c_coll;
-  std::vector<Edge> out;
-  std::vector<int> out_counts;
-  for (const std::vector<Edge>& some : edges) {
-    out.insert(out.end(), some.begin(), some.end());
-    out_counts.push_back(static_cast<int>(some.size()));
-  }
-  std::vector<int> in_counts(edges.size());
-  int error = table.coll_alltoall(out_counts.data(), 1, MPI_INT, in_counts.data(), 1, MPI_INT, comm,
-                                  table.coll_alltoall_module);
-  if (error != OMPI_SUCCESS) return error;
-  std::vector<Edge> in(std::reduce(in_counts.begin(), in_counts.end()));
-  error = table.coll_alltoallv(out.data(), out_counts.data(), starts_of(out_counts).data(),
-                               MPI_2INT, in.data(), in_counts.data(), starts_of(in_counts).data(),
-                               MPI_2INT, comm, table.coll_alltoallv_module);
-  for (const Edge edge : in) own.add(edge);
-  return error;
-}
-
 /// One that a member has named. It travels as three MPI_INT.
 struct Arc {
   int source = 0;
@@ -144,21 +101,41 @@ struct Arc {
   int weight = 0;
 };
 
-int hand_out(std::span<const Arc> arcs, MPI_Comm comm, Neighbours& in, Neighbours& out) {
-  Edges inward(ompi_comm_size(comm));
-  Edges outward(inward.size());
+/// Each of the three ways below gives a member those that end at it, by the ranks of their namers.
+using Arcs = std::vector<Arc>;
+
+std::vector<int> starts_of(const std::vector<int>& counts) {
+  std::vector<int> starts(counts.size());
+  std::exclusive_scan(counts.begin(), counts.end(), starts.begin(), 0);
+  return starts;
+}
+
+int hand_out(std::span<const Arc> arcs, MPI_Comm comm, Arcs& own) {
+  std::vector<Arcs> by_end(ompi_comm_size(comm));
   for (const Arc& arc : arcs) {
-    inward[arc.destination].push_back({arc.source, arc.weight});
-    outward[arc.source].push_back({arc.destination, arc.weight});
+    by_end[arc.destination].push_back(arc);
+    if (arc.source != arc.destination) by_end[arc.source].push_back(arc);
   }
-  const int error = distribute(inward, comm, in);
-  return error == OMPI_SUCCESS ? distribute(outward, comm, out) : error;
+  Arcs out;
+  std::vector<int> out_counts;
+  for (const Arcs& some : by_end) {
+    out.insert(out.end(), some.begin(), some.end());
+    out_counts.push_back(3 * static_cast<int>(some.size()));
+  }
+  std::vector<int> in_counts(by_end.size());
+  const int error = ORRERY_COLLECTIVE(alltoall, comm, out_counts.data(), 1, MPI_INT,
+                                      in_counts.data(), 1, MPI_INT);
+  if (error != OMPI_SUCCESS) return error;
+  own.resize(std::reduce(in_counts.begin(), in_counts.end()) / 3);
+  return ORRERY_COLLECTIVE(alltoallv, comm, out.data(), out_counts.data(),
+                           starts_of(out_counts).data(), MPI_INT, own.data(), in_counts.data(),
+                           starts_of(in_counts).data(), MPI_INT);
 }
 
 /// Shows every member all `total` arcs, of which this one's are from `first` on. Short reductions
 /// link a machine to only a few others, where an alltoall links it to all.
 int pass_round(std::span<const Arc> arcs, std::int64_t first, std::int64_t total, MPI_Comm comm,
-               Neighbours& in, Neighbours& out) {
+               Arcs& own) {
   constexpr std::int64_t arcs_at_once = 4096 / sizeof(Arc);
   for (std::int64_t start = 0; start < total; start += arcs_at_once) {
     std::vector<Arc> some(std::min(arcs_at_once, total - start));
@@ -169,19 +146,17 @@ int pass_round(std::span<const Arc> arcs, std::int64_t first, std::int64_t total
                                         3 * static_cast<int>(some.size()), MPI_INT, MPI_BOR);
     if (error != OMPI_SUCCESS) return error;
     for (const Arc& arc : some) {
-      if (arc.destination == ompi_comm_rank(comm)) in.add({arc.source, arc.weight});
-      if (arc.source == ompi_comm_rank(comm)) out.add({arc.destination, arc.weight});
+      if (arc.source == comm->c_my_rank || arc.destination == comm->c_my_rank) own.push_back(arc);
     }
   }
   return OMPI_SUCCESS;
 }
 
-/// An arc on its way to one of its ends. It travels as six MPI_INT.
+/// An arc on its way to one of its ends. It travels as five MPI_INT.
 struct Parcel {
   Arc arc;
   int namer = 0;
   int end = 0;
-  int is_inward = 0;
 };
 
 /// Sends to the member that is `distance` on, and receives from the one as far back. Over Orrery,
@@ -204,13 +179,13 @@ std::span<int> as_integers(std::span<Parcel> parcels) {
 
 /// Each arc goes to its ends by steps of powers of two. Those of one namer for one end take the
 /// same way, and so keep their order.
-int route(std::span<const Arc> arcs, MPI_Comm comm, Neighbours& in, Neighbours& out) {
+int route(std::span<const Arc> arcs, MPI_Comm comm, Arcs& own) {
   const int size = ompi_comm_size(comm);
   const int rank = ompi_comm_rank(comm);
   std::vector<Parcel> held;
   for (const Arc& arc : arcs) {
-    held.push_back({arc, rank, arc.destination, 1});
-    held.push_back({arc, rank, arc.source, 0});
+    held.push_back({arc, rank, arc.destination});
+    if (arc.source != arc.destination) held.push_back({arc, rank, arc.source});
   }
   for (int distance = 1; distance < size; distance *= 2) {
     const auto gone = std::ranges::stable_partition(held, [&](const Parcel& parcel) {
@@ -227,32 +202,27 @@ int route(std::span<const Arc> arcs, MPI_Comm comm, Neighbours& in, Neighbours& 
       return error;
   }
   std::ranges::stable_sort(held, {}, &Parcel::namer);
-  for (const Parcel& parcel : held) {
-    if (parcel.is_inward != 0) {
-      in.add({parcel.arc.source, parcel.arc.weight});
-    } else {
-      out.add({parcel.arc.destination, parcel.arc.weight});
-    }
-  }
+  for (const Parcel& parcel : held) own.push_back(parcel.arc);
   return OMPI_SUCCESS;
 }
 
 /// On Open MPI's own transports, each step of a route would be a message to every member.
-int find_neighbours(std::span<const Arc> arcs, MPI_Comm comm, Neighbours& in, Neighbours& out) {
+int find_neighbours(std::span<const Arc> arcs, MPI_Comm comm, Arcs& own) {
   constexpr int few_members = 64;
   constexpr std::int64_t sparse_degree = 128;
-  if (ompi_comm_size(comm) <= few_members) return hand_out(arcs, comm, in, out);
-  const int own = static_cast<int>(arcs.size());
+  if (ompi_comm_size(comm) <= few_members) return hand_out(arcs, comm, own);
+  const int named = static_cast<int>(arcs.size());
   std::vector<int> counts(ompi_comm_size(comm));
-  const int error = ORRERY_COLLECTIVE(allgather, comm, &own, 1, MPI_INT, counts.data(), 1, MPI_INT);
+  const int error =
+      ORRERY_COLLECTIVE(allgather, comm, &named, 1, MPI_INT, counts.data(), 1, MPI_INT);
   if (error != OMPI_SUCCESS) return error;
   const auto sum_before = [&](int rank) {
     return std::accumulate(counts.begin(), counts.begin() + rank, std::int64_t{0});
   };
   const std::int64_t total = sum_before(ompi_comm_size(comm));
   if (total > sparse_degree * std::ssize(counts))
-    return (Messenger::instance != nullptr ? route : hand_out)(arcs, comm, in, out);
-  return pass_round(arcs, sum_before(ompi_comm_rank(comm)), total, comm, in, out);
+    return (Messenger::instance != nullptr ? route : hand_out)(arcs, comm, own);
+  return pass_round(arcs, sum_before(ompi_comm_rank(comm)), total, comm, own);
 }
 
 /// MPI wants a rank at each end of an edge, but Open MPI's check lets MPI_PROC_NULL pass. All
@@ -265,12 +235,6 @@ int check_ends(std::span<const int> sources, std::span<const int> destinations, 
   int any = 0;
   const int error = ORRERY_COLLECTIVE(allreduce, comm, &own, &any, 1, MPI_INT, MPI_MAX);
   return error == OMPI_SUCCESS && any != 0 ? MPI_ERR_RANK : error;
-}
-
-int give_up(mca_topo_base_module_t* module, int error, MPI_Comm* result) {
-  *result = MPI_COMM_NULL;
-  OBJ_RELEASE(module);
-  return error;
 }
 
 /// Open MPI uses `map` only if the communicator has such a topology already. Otherwise even the
@@ -313,14 +277,23 @@ int create_distributed(mca_topo_base_module_t* module, MPI_Comm parent, int coun
     for (const int end = edge + degrees[node]; edge < end; ++edge)
       arcs.push_back({sources[node], destinations[edge], weighted ? weights[edge] : 0});
   }
-  Neighbours in;
-  Neighbours out;
-  error = find_neighbours(arcs, parent, in, out);
+  Arcs own;
+  error = find_neighbours(arcs, parent, own);
   if (error != OMPI_SUCCESS) return give_up(module, error, result);
-  return create_adjacent(module, parent, static_cast<int>(in.ranks.size()), in.ranks.data(),
-                         weighted ? in.weights.data() : MPI_UNWEIGHTED,
-                         static_cast<int>(out.ranks.size()), out.ranks.data(),
-                         weighted ? out.weights.data() : MPI_UNWEIGHTED, hints, reorder, result);
+  const auto list = [&](int Arc::*own_end, int Arc::*field) {
+    std::vector<int> values;
+    for (const Arc& arc : own) {
+      if (arc.*own_end == parent->c_my_rank) values.push_back(arc.*field);
+    }
+    return values;
+  };
+  const std::vector<int> in = list(&Arc::destination, &Arc::source);
+  const std::vector<int> out = list(&Arc::source, &Arc::destination);
+  return create_adjacent(module, parent, static_cast<int>(in.size()), in.data(),
+                         weighted ? list(&Arc::destination, &Arc::weight).data() : MPI_UNWEIGHTED,
+                         static_cast<int>(out.size()), out.data(),
+                         weighted ? list(&Arc::source, &Arc::weight).data() : MPI_UNWEIGHTED, hints,
+                         reorder, result);
 }
 
 bool mend_mappings() {
