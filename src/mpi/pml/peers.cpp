@@ -83,16 +83,14 @@ void Peers::confirm(const Rejection& rejection) {
   notify(rejection.receiver, Tag{rejection.serial | confirmation_bit}, {}, 0);
 }
 
-void Peers::tell(std::span<const Rank> ranks, const Revocation& revocation) {
-  notify_others(ranks, std::span(&revocation, 1), notice_of_revocation);
-}
-
-void Peers::tell(std::span<const Rank> ranks, const Skip& skip) {
-  notify_others(ranks, std::span(&skip, 1), notice_of_skip);
-}
-
-void Peers::tell(std::span<const Rank> ranks, const Fork& fork) {
-  notify_others(ranks, std::span(&fork, 1), notice_of_fork);
+void Peers::tell(std::span<const Rank> ranks, const Word& word) {
+  const auto bytes =
+      std::visit([](const auto& one) { return ConstBytes(std::span(&one, 1)); }, word);
+  const std::array kinds{notice_of_revocation, notice_of_skip, notice_of_fork};
+  for (const Rank rank : ranks) {
+    if (rank != world_.rank() && !is_lost(rank))
+      notify(rank, notice_tag, bytes, kinds[word.index()]);
+  }
 }
 
 Request Peers::trade(Rank to, Rank from, Tag tag, std::uint64_t value) {
@@ -197,12 +195,6 @@ void Peers::listen_again() {
 void Peers::notify(Rank rank, Tag tag, ConstBytes bytes, std::uint64_t immediate) {
   unsent_.push_back({rank, tag, immediate, {bytes.begin(), bytes.end()}, {}});
   send_notices();
-}
-
-void Peers::notify_others(std::span<const Rank> ranks, ConstBytes bytes, std::uint64_t immediate) {
-  for (const Rank rank : ranks) {
-    if (rank != world_.rank() && !is_lost(rank)) notify(rank, notice_tag, bytes, immediate);
-  }
 }
 
 /// Another rank waits for each, so one that finds no room is tried again, ahead of the rest.

@@ -9,6 +9,7 @@
 #include <list>
 #include <memory>
 #include <set>
+#include <variant>
 #include <vector>
 
 #include "mpi/pml/forks.hpp"
@@ -79,10 +80,9 @@ class Peers {
   /// that the send has ended, or until the endpoint has left.
   void reject(Rank sender, Claim claim);
   void confirm(const Rejection& rejection);
-  /// These leave out this rank, and those that are lost.
-  void tell(std::span<const Rank> ranks, const Revocation& revocation);
-  void tell(std::span<const Rank> ranks, const Skip& skip);
-  void tell(std::span<const Rank> ranks, const Fork& fork);
+  using Word = std::variant<Revocation, Skip, Fork>;
+  /// It leaves out this rank, and those that are lost.
+  void tell(std::span<const Rank> ranks, const Word& word);
   /// For an `Assembly`. The request ends with the other's value as its immediate.
   Request trade(Rank to, Rank from, Tag tag, std::uint64_t value);
   /// Whether something that this rank had to tell another is still on its way.
@@ -99,7 +99,6 @@ class Peers {
   void listen();
   void listen_again();
   void notify(Rank rank, Tag tag, ConstBytes bytes, std::uint64_t immediate);
-  void notify_others(std::span<const Rank> ranks, ConstBytes bytes, std::uint64_t immediate);
   void send_notices();
 
   struct Notice {

@@ -187,12 +187,13 @@ void watch_reports() {
   interpose(
       within_libmpi(), "ompi_errhandler_request_invoke",
       reinterpret_cast<void*>(over_orrery ? report_failed_requests : report_on_own_transports));
-  if (over_orrery || own_waits.req_wait_any != nullptr) return;
+  if (own_waits.req_wait_any != nullptr) return;
   own_waits = ompi_request_functions;
-  ompi_request_wait_any = note_pick<&ompi_request_fns_t::req_wait_any>;
-  ompi_request_test_any = note_pick<&ompi_request_fns_t::req_test_any>;
   ompi_request_wait_some = note_picks<&ompi_request_fns_t::req_wait_some>;
   ompi_request_test_some = note_picks<&ompi_request_fns_t::req_test_some>;
+  if (over_orrery) return;
+  ompi_request_wait_any = note_pick<&ompi_request_fns_t::req_wait_any>;
+  ompi_request_test_any = note_pick<&ompi_request_fns_t::req_test_any>;
 }
 
 void note_report_of(MPI_Request request) {

@@ -91,24 +91,12 @@ int wait_for_one(std::size_t count, MPI_Request* requests, int* index, MPI_Statu
   return error;
 }
 
-int note_some(int error, const int* how_many, const int* indices) {
-  if (error != OMPI_SUCCESS) note_given_outcomes({indices, indices + *how_many});
-  return error;
-}
-
-int test_some(std::size_t count, MPI_Request* requests, int* how_many, int* indices,
-              MPI_Status* statuses) {
-  return note_some(own.req_test_some(count, requests, how_many, indices, statuses), how_many,
-                   indices);
-}
-
 int wait_for_some(std::size_t count, MPI_Request* requests, int* how_many, int* indices,
                   MPI_Status* statuses) {
   wait_in_library({requests, count});
   if (opal_using_threads() && poll_beside_threads({requests, count}) != nullptr)
-    return test_some(count, requests, how_many, indices, statuses);
-  return note_some(own.req_wait_some(count, requests, how_many, indices, statuses), how_many,
-                   indices);
+    return own.req_test_some(count, requests, how_many, indices, statuses);
+  return own.req_wait_some(count, requests, how_many, indices, statuses);
 }
 
 /// For when one of them has failed.
@@ -278,7 +266,6 @@ bool take_over_waits() {
   if (opal_using_threads()) ompi_request_test = test;
   ompi_request_wait_any = wait_for_one;
   ompi_request_wait_some = wait_for_some;
-  ompi_request_test_some = test_some;
   ompi_request_wait_all = wait_all;
   ompi_request_test_all = test_all;
   return redirect("PMPI_Waitany", reinterpret_cast<void*>(wait_any)) &&
