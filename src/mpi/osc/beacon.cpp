@@ -33,7 +33,7 @@ std::optional<Beacon> Beacon::make() {
   if (!Gate::is_possible() || has_few_addresses() ||
       !membarrier(MEMBARRIER_CMD_REGISTER_GLOBAL_EXPEDITED))
     return std::nullopt;
-  Descriptor file = make_nameless_file("orrery-beacon", length);
+  Descriptor file = create_shared_memory("orrery-beacon", length).value_or(Descriptor());
   auto mapping = Mapping::of_open_file(file, length);
   if (!mapping) return std::nullopt;
   Beacon beacon(std::move(file), std::move(*mapping));

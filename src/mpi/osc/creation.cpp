@@ -28,7 +28,7 @@ struct Card {
 /// An allocated part moves into a file. Private memory came first, as that is refused if the size
 /// is hopeless.
 Descriptor offer_file(Module& module, Wish& wish) {
-  Descriptor file = make_nameless_file("orrery-window", wish.size);
+  Descriptor file = create_shared_memory("orrery-window", wish.size).value_or(Descriptor());
   auto mapping = Mapping::of_open_file(file, wish.size);
   if (!mapping) return {};
   module.memory = std::move(mapping);
@@ -58,7 +58,7 @@ Card prepare(Service* service, const Conference& conference, Module& module, Wis
     if (!module.memory) return {.error = MPI_ERR_NO_MEM};
     wish.base = module.memory->start();
   }
-  if (wish.wants_own_pages) card.span = in_whole_pages(wish.size);
+  if (wish.wants_own_pages) card.span = round_up(wish.size, ::getpagesize());
   std::optional<Beacon>& beacon = service->beacon();
   if (beacon && wish.flavor == MPI_WIN_FLAVOR_ALLOCATE) file = offer_file(module, wish);
   card.file = FileHandle::of(file);

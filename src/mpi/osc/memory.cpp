@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -56,15 +55,6 @@ Descriptor make_shared_file(std::size_t length, FileName* name) {
   return {};
 }
 
-/// A file that outgrew the limit would raise a signal.
-Descriptor make_nameless_file(const char* label, std::size_t length) {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_FSIZE, &limit) != 0 || length > limit.rlim_cur) return {};
-  Descriptor file(::memfd_create(label, MFD_CLOEXEC));
-  if (!file || ::ftruncate(file.get(), static_cast<off_t>(length)) != 0) return {};
-  return file;
-}
-
 FileHandle FileHandle::of(const Descriptor& file) {
   struct stat status {};
   if (!file || ::fstat(file.get(), &status) != 0) return {};
@@ -80,11 +70,6 @@ Descriptor FileHandle::open() const {
   Descriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
   const FileHandle found = of(file);
   return found.device == device && found.inode == inode ? std::move(file) : Descriptor();
-}
-
-std::size_t in_whole_pages(std::size_t length) {
-  const auto page = static_cast<std::size_t>(::getpagesize());
-  return (length + page - 1) / page * page;
 }
 
 std::optional<Mapping> Mapping::of_open_file(const Descriptor& file, std::size_t length) {
@@ -109,15 +94,8 @@ std::optional<Mapping> Mapping::map(std::size_t length, int flags, int file) {
   return Mapping(start, length);
 }
 
-Mapping& Mapping::operator=(Mapping&& other) noexcept {
-  std::swap(start_, other.start_);
-  std::swap(length_, other.length_);
-  return *this;
-}
-
-Mapping::~Mapping() {
-  if (start_ == nullptr) return;
-  ::munmap(start_, length_);
+void Mapping::Unmap::operator()(char* start) const {
+  ::munmap(start, length);
   --mappings;
 }
 

@@ -5,8 +5,8 @@
 
 #include <array>
 #include <cstddef>
+#include <memory>
 #include <optional>
-#include <utility>
 
 #include "base/descriptor.hpp"
 
@@ -18,10 +18,6 @@ using FileName = std::array<char, 1024>;
 /// It has no pages yet. The descriptor is empty if there is no room for them. The file gets a
 /// `name` unless that is null.
 Descriptor make_shared_file(std::size_t length, FileName* name);
-
-/// Zeroed memory, whose pages are taken as they are touched. The descriptor may be empty. The
-/// label shows in /proc.
-Descriptor make_nameless_file(const char* label, std::size_t length);
 
 /// How another process of this machine opens such a file, while its maker keeps the descriptor.
 struct FileHandle {
@@ -36,8 +32,6 @@ struct FileHandle {
   [[nodiscard]] Descriptor open() const;
 };
 
-std::size_t in_whole_pages(std::size_t length);
-
 class Mapping {
  public:
   static std::optional<Mapping> of_own_memory(std::size_t length);
@@ -48,19 +42,18 @@ class Mapping {
   /// Also fails once such mappings have taken a quarter of those that Linux usually allows.
   static std::optional<Mapping> of_open_file(const Descriptor& file, std::size_t length);
 
-  Mapping(Mapping&& other) noexcept
-      : start_(std::exchange(other.start_, nullptr)), length_(other.length_) {}
-  Mapping& operator=(Mapping&& other) noexcept;
-  ~Mapping();
-
-  [[nodiscard]] char* start() const { return static_cast<char*>(start_); }
+  [[nodiscard]] char* start() const { return start_.get(); }
 
  private:
-  Mapping(void* start, std::size_t length) : start_(start), length_(length) {}
+  struct Unmap {
+    void operator()(char* start) const;
+    std::size_t length;
+  };
+
+  Mapping(void* start, std::size_t length) : start_(static_cast<char*>(start), {length}) {}
   static std::optional<Mapping> map(std::size_t length, int flags, int file);
 
-  void* start_;
-  std::size_t length_;
+  std::unique_ptr<char, Unmap> start_;
 };
 
 }  // namespace orrery::mpi::osc
