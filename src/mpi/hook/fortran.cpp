@@ -43,42 +43,32 @@ constexpr auto give_size = [](auto original, MPI_Comm comm, int* size) {
 
 /// The binding of MPI_Neighbor_alltoallw converts as many datatypes as MPI_Comm_size says, and not
 /// one for each neighbour. So it is given a size that covers both lists, and lists of that length.
-template <typename... Rest>
-struct NeighbourExchange {
-  static void call(void* out, void* out_counts, void* out_offsets, MPI_Fint* out_types, void* in,
-                   void* counts, void* offsets, MPI_Fint* types, MPI_Fint* handle, Rest... rest) {
-    MPI_Comm comm = PMPI_Comm_f2c(*handle);
-    int sources = 0;
-    int destinations = 0;
-    if (!ompi_comm_invalid(comm) && OMPI_COMM_IS_TOPO(comm))
-      mca_topo_base_neighbor_count(comm, &sources, &destinations);
-    const int size = std::max({sources, destinations, 1});
-    std::vector<MPI_Fint> lists(2 * static_cast<std::size_t>(size), PMPI_Type_c2f(MPI_BYTE));
-    std::copy_n(out_types, destinations, lists.begin());
-    std::copy_n(types, sources, lists.begin() + size);
-    ++feigners;
-    feigned_size = size;
-    reinterpret_cast<decltype(&call)>(original)(out, out_counts, out_offsets, lists.data(), in,
-                                                counts, offsets, &lists[size], handle, rest...);
-    feigned_size = 0;
-    --feigners;
-  }
-  static Export of(const char* name) { return {name, reinterpret_cast<void*>(call), &original}; }
-
-  static inline void* original = nullptr;
-};
+constexpr auto exchange_with_neighbours =
+    [](auto original, auto out, auto out_counts, auto out_offsets, MPI_Fint* out_types, auto in,
+       auto counts, auto offsets, MPI_Fint* types, MPI_Fint* handle, auto... rest) {
+      MPI_Comm comm = PMPI_Comm_f2c(*handle);
+      int sources = 0;
+      int destinations = 0;
+      if (!ompi_comm_invalid(comm) && OMPI_COMM_IS_TOPO(comm))
+        mca_topo_base_neighbor_count(comm, &sources, &destinations);
+      const int size = std::max({sources, destinations, 1});
+      std::vector<MPI_Fint> lists(2 * static_cast<std::size_t>(size), PMPI_Type_c2f(MPI_BYTE));
+      std::copy_n(out_types, destinations, lists.begin());
+      std::copy_n(types, sources, lists.begin() + size);
+      ++feigners;
+      feigned_size = size;
+      original(out, out_counts, out_offsets, lists.data(), in, counts, offsets, &lists[size],
+               handle, rest...);
+      feigned_size = 0;
+      --feigners;
+    };
 
 /// For a call that may fail and yet free its object.
 template <MPI_Fint (*null_handle)()>
-struct Freeing {
-  static void call(MPI_Fint* handle, MPI_Fint* error) {
-    pml::has_freed_handle = false;
-    reinterpret_cast<decltype(&call)>(original)(handle, error);
-    if (std::exchange(pml::has_freed_handle, false)) *handle = null_handle();
-  }
-  static Export of(const char* name) { return {name, reinterpret_cast<void*>(call), &original}; }
-
-  static inline void* original = nullptr;
+constexpr auto freeing = [](auto original, MPI_Fint* handle, MPI_Fint* error) {
+  pml::has_freed_handle = false;
+  original(handle, error);
+  if (std::exchange(pml::has_freed_handle, false)) *handle = null_handle();
 };
 
 MPI_Fint null_file() {
@@ -93,12 +83,13 @@ bool wrap_bindings() {
   constexpr const char* persistent =
       OMPI_MAJOR_VERSION < 5 ? "ompix_neighbor_alltoallw_init_f" : "ompi_neighbor_alltoallw_init_f";
   return pml::mend_fortran_waits(bindings) &&
-         wrap_exports({NeighbourExchange<void*>::of("ompi_neighbor_alltoallw_f"),
-                       NeighbourExchange<void*, void*>::of("ompi_ineighbor_alltoallw_f"),
-                       NeighbourExchange<void*, void*, void*>::of(persistent),
-                       Freeing<null_file>::of("ompi_file_close_f"),
-                       Freeing<null_communicator>::of("ompi_comm_disconnect_f")},
-                      bindings);
+         wrap_exports(
+             {ORRERY_FORTRAN_WRAPPER("ompi_neighbor_alltoallw_f", 10, exchange_with_neighbours),
+              ORRERY_FORTRAN_WRAPPER("ompi_ineighbor_alltoallw_f", 11, exchange_with_neighbours),
+              ORRERY_FORTRAN_WRAPPER(persistent, 12, exchange_with_neighbours),
+              ORRERY_FORTRAN_WRAPPER("ompi_file_close_f", 2, freeing<null_file>),
+              ORRERY_FORTRAN_WRAPPER("ompi_comm_disconnect_f", 2, freeing<null_communicator>)},
+             bindings);
 }
 
 /// Of a function. It changes when that is wrapped, and when its library is loaded anew.
