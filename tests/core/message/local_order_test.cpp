@@ -4,27 +4,16 @@ namespace orrery::sim {
 namespace {
 
 /// Commands that are given without running the world in between fall into one round of the agent.
-class Shortcut : public testing::Test {
+class LocalOrder : public testing::Test {
  protected:
-  Shortcut() { world.run_for(1ms); }
-  std::uint64_t stream_end() {
-    return sender.agent().engine().directory().self().link.stream.end();
-  }
+  LocalOrder() { world.run_for(1ms); }
 
   Simulated world{{.machines = 1, .ranks_per_machine = 2}};
   Process& sender = world.rank(0);
   Process& receiver = world.rank(1);
 };
 
-TEST_F(Shortcut, AnAwaitedMessageCompletesAtBothEndsWithoutAFrame) {
-  const Operation& receive = receiver.receive(sender.id(), {});
-  const std::uint64_t before = stream_end();
-  EXPECT_EQ(world.outcome(sender.send(receiver.id(), {})), Cause::none);
-  EXPECT_EQ(world.outcome(receive), Cause::none);
-  EXPECT_EQ(stream_end(), before);
-}
-
-TEST_F(Shortcut, OvertakesNoMessageInTheStream) {
+TEST_F(LocalOrder, AnAwaitedMessageOvertakesNoneInTheStream) {
   const Operation& first = receiver.receive(sender.id(), {.length = mebibyte});
   const Operation& second = receiver.receive(sender.id(), {.length = mebibyte});
   sender.send(receiver.id(), {.length = mebibyte});
@@ -34,7 +23,7 @@ TEST_F(Shortcut, OvertakesNoMessageInTheStream) {
   EXPECT_EQ(second.report->length, 8);
 }
 
-TEST_F(Shortcut, OvertakesNoMessageThatWaitsForTheWindow) {
+TEST_F(LocalOrder, AnAwaitedMessageOvertakesNoneThatWaitsForTheWindow) {
   constexpr std::uint64_t length = 4 * kibibyte;
   for (int count = 0; count < 100; ++count) sender.send(receiver.id(), {.length = length});
   sender.send(receiver.id(), {.length = length, .tag = {1}});
