@@ -10,6 +10,7 @@
 
 #include "mpi/coll/block.hpp"
 #include "mpi/coll/inherited.hpp"
+#include "mpi/io/external_types.hpp"
 
 namespace orrery::mpi::coll {
 namespace {
@@ -37,19 +38,14 @@ class SourceType {
     if ((own.type->super.flags & OPAL_DATATYPE_FLAG_CONTIGUOUS) == 0 || own.is_contiguous()) return;
     ompi_datatype_duplicate(own.type, &type_);
     type_->super.flags &= ~OPAL_DATATYPE_FLAG_CONTIGUOUS;
-    is_duplicate_ = true;
-  }
-  SourceType(const SourceType&) = delete;
-  SourceType& operator=(const SourceType&) = delete;
-  ~SourceType() {
-    if (is_duplicate_) ompi_datatype_destroy(&type_);
+    duplicate_.reset(type_);
   }
 
   [[nodiscard]] MPI_Datatype get() const { return type_; }
 
  private:
   MPI_Datatype type_;
-  bool is_duplicate_ = false;
+  io::OwnedType duplicate_;
 };
 
 /// A block as plain bytes. Unless it is contiguous, those are in memory of their own.

@@ -15,23 +15,18 @@ namespace {
 
 constexpr int tag = MCA_COLL_BASE_TAG_GATHER;
 
-int send(const void* buffer, int count, MPI_Datatype type, int to, MPI_Comm comm) {
-  return mca_pml.pml_send(buffer, count, type, to, tag, MCA_PML_BASE_SEND_STANDARD, comm);
-}
-
-int receive(void* buffer, int count, MPI_Datatype type, int from, MPI_Comm comm) {
-  return mca_pml.pml_recv(buffer, count, type, from, tag, comm, MPI_STATUS_IGNORE);
-}
-
 template <bool root_asks>
 int give_part(const void* part, int count, MPI_Datatype type, int root, MPI_Comm comm) {
   // The root has to keep the parts of a rank that runs ahead, so that waits for it now and then.
   constexpr unsigned longest_lead = 128;
   thread_local unsigned given = 0;
-  if (!root_asks && ++given % longest_lead == 0)
-    return mca_pml.pml_send(part, count, type, root, tag, MCA_PML_BASE_SEND_SYNCHRONOUS, comm);
-  const int error = root_asks ? receive(nullptr, 0, MPI_BYTE, root, comm) : OMPI_SUCCESS;
-  return error != OMPI_SUCCESS ? error : send(part, count, type, root, comm);
+  const bool waits = !root_asks && ++given % longest_lead == 0;
+  if constexpr (root_asks) {
+    const int error = mca_pml.pml_recv(nullptr, 0, MPI_BYTE, root, tag, comm, MPI_STATUS_IGNORE);
+    if (error != OMPI_SUCCESS) return error;
+  }
+  const auto mode = waits ? MCA_PML_BASE_SEND_SYNCHRONOUS : MCA_PML_BASE_SEND_STANDARD;
+  return mca_pml.pml_send(part, count, type, root, tag, mode, comm);
 }
 
 /// If the root asks for each part, no rank runs ahead of it.
@@ -62,17 +57,12 @@ mca_coll_base_module_gather_fn_t read_choice() {
   return nullptr;
 }
 
-/// It is read once, as a rank may change its environment later.
-mca_coll_base_module_gather_fn_t chosen_gather() {
-  static const auto chosen = read_choice();
-  return chosen;
-}
-
 }  // namespace
 
 void mend_gather(MPI_Comm comm) {
-  if (chosen_gather() != nullptr && OMPI_COMM_IS_INTRA(comm))
-    comm->c_coll->coll_gather = chosen_gather();
+  // It is read once, as a rank may change its environment later.
+  static const auto chosen = read_choice();
+  if (chosen != nullptr && OMPI_COMM_IS_INTRA(comm)) comm->c_coll->coll_gather = chosen;
 }
 
 }  // namespace orrery::mpi

@@ -14,8 +14,6 @@
 namespace orrery::mpi::io {
 namespace {
 
-using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 using Taken = tl::expected<RaisedLocks, int>;
 
 /// A waiter that has missed a free lock this often may be stopped, and is overtaken.

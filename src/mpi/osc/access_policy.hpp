@@ -8,15 +8,14 @@
 #pragma once
 
 #include <algorithm>
-#include <chrono>
 #include <optional>
+
+#include "base/time.hpp"
 
 namespace orrery::mpi::osc {
 
 class AccessPolicy {
  public:
-  using Instant = std::chrono::steady_clock::time_point;
-
   /// Returns whether the next access is to be a transfer.
   bool take_transfer() {
     if (transfers_left_ > 0) --transfers_left_;

@@ -1,13 +1,10 @@
 #include "mpi/osc/accumulate_lock.hpp"
 
 #include <algorithm>
-#include <chrono>
 #include <thread>
 
 namespace orrery::mpi::osc {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 // The lock's word has its holder's thread, then this bit, and then a count of that thread's holds.
 constexpr std::uint64_t revoked = std::uint64_t{1} << 31;

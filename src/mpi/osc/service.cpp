@@ -14,8 +14,6 @@
 namespace orrery::mpi::osc {
 namespace {
 
-using namespace std::chrono_literals;
-
 /// The thread looks this often even if nothing arrives, for parcels that the application has begun.
 constexpr auto longest_wait = 20ms;
 /// The thread keeps away while the application waits here, since it would take that one's news. If

@@ -11,10 +11,11 @@
 //   each attempt.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <map>
 #include <vector>
+
+#include "base/time.hpp"
 
 namespace orrery::mpi::osc {
 
@@ -31,9 +32,6 @@ enum class Use : std::uint8_t { none, shared, exclusive };
 
 class WindowLock {
  public:
-  using Instant = std::chrono::steady_clock::time_point;
-  using Duration = std::chrono::steady_clock::duration;
-
   static constexpr Duration least_patience = std::chrono::milliseconds(10);
   static constexpr Duration most_patience = std::chrono::milliseconds(640);
 

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <chrono>
 #include <climits>
 #include <cstdlib>
 #include <thread>
@@ -17,8 +16,6 @@
 
 namespace orrery::mpi::pml {
 namespace {
-
-using namespace std::chrono_literals;
 
 /// The allowance is this much more than the largest buffer so far, which alone would hold a correct
 /// program's messages that have not been received.

@@ -15,8 +15,6 @@
 namespace orrery::mpi::pml {
 namespace {
 
-using namespace std::chrono_literals;
-
 bool has_met = false;
 bool is_delivering = false;
 
@@ -27,7 +25,6 @@ bool is_finalizing() {
 /// The others may be late because they wait in sends to communicators that are gone. There can be
 /// many of those, so this looks only once for each second of waiting.
 void release_late_senders() {
-  using Clock = std::chrono::steady_clock;
   static Clock::time_point last_look = Clock::now();
   if (Clock::now() - last_look < 1s) return;
   Messenger::instance->discard_late_messages();

@@ -148,7 +148,6 @@ void Peers::take_losses(News& news) {
 }
 
 void Peers::adopt(std::span<const Loss> losses, News& news) {
-  using Clock = std::chrono::steady_clock;
   const auto is_known = [&](Loss loss) {
     return is_own_loss(loss.cause) ? isolated_ : is_lost(loss.rank);
   };

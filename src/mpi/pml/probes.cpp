@@ -8,8 +8,6 @@
 namespace orrery::mpi::pml {
 namespace {
 
-using namespace std::chrono_literals;
-
 /// How long a blocking probe waits before it lets Open MPI's other work advance.
 constexpr Timeout turn = 1ms;
 /// Only a probe that waits can see past the cap on envelopes, and it has to ask the senders.

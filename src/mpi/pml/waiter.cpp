@@ -6,8 +6,6 @@
 namespace orrery::mpi::pml {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr Timeout short_turn = 50us;
 constexpr Timeout usual_turn = 1ms;
 constexpr Timeout longest_turn = 100ms;

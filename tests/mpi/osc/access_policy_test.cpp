@@ -14,7 +14,7 @@ int count_records(AccessPolicy& policy, int gets, std::chrono::nanoseconds delay
   for (; gets > 0; --gets) {
     if (policy.take_transfer()) continue;
     policy.note_record({});
-    policy.note_answer(AccessPolicy::Instant(delay), is_waiting);
+    policy.note_answer(Instant(delay), is_waiting);
     ++records;
   }
   return records;

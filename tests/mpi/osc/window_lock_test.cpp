@@ -22,11 +22,11 @@ struct WindowLocks : testing::Test {
     lock.release(rank, now);
     return lock.decide(now);
   }
-  std::vector<Decision> pass(WindowLock::Duration time) { return lock.decide(now += time); }
+  std::vector<Decision> pass(Duration time) { return lock.decide(now += time); }
   static Decision granted(int rank) { return {rank, Verdict::granted}; }
 
   WindowLock lock;
-  WindowLock::Instant now;
+  Instant now;
 };
 
 TEST_F(WindowLocks, AreGrantedInOrder) {
@@ -53,7 +53,7 @@ TEST_F(WindowLocks, SharersThatHoldForLongStarveNoWriter) {
   constexpr int writer = 9;
   ask(0, Mode::shared);
   ask(writer, Mode::exclusive);
-  std::map<int, WindowLock::Instant> leaves_at{{0, now + holding}, {1, now + holding / 2}};
+  std::map<int, Instant> leaves_at{{0, now + holding}, {1, now + holding / 2}};
   for (const auto end = now + 10 * holding; now < end;) {
     for (const auto& [rank, time] : leaves_at) {
       if (time != now) continue;
@@ -84,7 +84,7 @@ TEST_F(WindowLocks, ManyStaggeredSharersStarveNoWriter) {
   constexpr auto holding = sharers * WindowLock::most_patience;
   ask(0, Mode::shared);
   ask(sharers, Mode::exclusive);
-  std::map<int, WindowLock::Instant> turns_at;
+  std::map<int, Instant> turns_at;
   for (int rank = 0; rank < sharers; ++rank) turns_at[rank] = now + holding * (rank + 1) / sharers;
   for (const auto end = now + 10 * holding; now < end;) {
     for (const auto& [rank, time] : turns_at) {
