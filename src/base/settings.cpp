@@ -6,7 +6,6 @@
 #include <cctype>
 #include <charconv>
 #include <cstdlib>
-#include <vector>
 
 #include "base/classic_text.hpp"
 #include "base/lasting.hpp"

@@ -7,7 +7,6 @@
 #include <climits>
 #include <utility>
 
-#include "base/error_deadline.hpp"
 #include "base/proc_files.hpp"
 
 namespace orrery::ipc {

@@ -11,7 +11,6 @@
 #include <cerrno>
 #include <charconv>
 #include <numeric>
-#include <string>
 
 #include "base/proc_files.hpp"
 

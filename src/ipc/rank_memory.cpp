@@ -1,7 +1,6 @@
 #include "ipc/rank_memory.hpp"
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <thread>
 

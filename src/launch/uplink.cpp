@@ -1,6 +1,5 @@
 #include "launch/uplink.hpp"
 
-#include "base/error_deadline.hpp"
 #include "launch/thread.hpp"
 #include "os/send_progress.hpp"
 

@@ -3,7 +3,6 @@
 // This needs the configuration that the header above has brought in.
 #include <opal/datatype/opal_datatype_internal.h>
 
-#include <algorithm>
 #include <cstring>
 #include <span>
 

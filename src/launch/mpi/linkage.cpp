@@ -6,8 +6,6 @@
 
 #include <algorithm>
 #include <sstream>
-#include <string>
-#include <vector>
 
 #include "base/descriptor.hpp"
 #include "base/proc_files.hpp"

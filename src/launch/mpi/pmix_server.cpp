@@ -2,8 +2,6 @@
 
 #include <sched.h>
 
-#include <algorithm>
-
 #include "bootstrap/listen_address.hpp"
 #include "launch/mpi/host_topology.hpp"
 #include "launch/mpi/locality.hpp"

@@ -1,7 +1,5 @@
 #include "mpi/osc/barrier.hpp"
 
-#include <utility>
-
 namespace orrery::mpi::osc {
 
 void Barrier::enter() {

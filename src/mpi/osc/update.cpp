@@ -1,6 +1,5 @@
 #include "mpi/osc/update.hpp"
 
-#include <algorithm>
 #include <cstring>
 #include <shared_mutex>
 
