@@ -25,7 +25,6 @@ class Acceptor {
   using Admit = std::function<void(Descriptor, const wire::Greeting&)>;
 
   Acceptor(EventLoop& loop, MeetingPoint listeners, const Secret& secret, Admit admit);
-  Acceptor(const Acceptor&) = delete;
   ~Acceptor();
 
   /// From now on, a caller with another secret is told that it may have come for the next job.

@@ -35,7 +35,6 @@ class OutputStream {
   /// It must live for as long as the loop runs.
   OutputStream(EventLoop& loop, Printer& printer, int target, Loss on_loss)
       : loop_(loop), printer_(printer), target_(target), on_loss_(std::move(on_loss)) {}
-  OutputStream(const OutputStream&) = delete;
   ~OutputStream() { loop_.forget(source_); }
 
   /// Returns the end that the rank writes to. It is a terminal if the launcher's standard

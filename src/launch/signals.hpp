@@ -27,7 +27,6 @@ std::string describe_signal(int number);
 class SignalWatcher {
  public:
   SignalWatcher(EventLoop& loop, std::function<void(int)> on_signal);
-  SignalWatcher(const SignalWatcher&) = delete;
   ~SignalWatcher() { loop_.forget(signals_); }
 
  private:

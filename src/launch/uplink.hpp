@@ -23,7 +23,6 @@ class Uplink {
                                                const std::optional<wire::Greeting>& greeting);
 
   Uplink(const JobPlan& plan, const std::optional<wire::Greeting>& greeting);
-  Uplink(const Uplink&) = delete;
   ~Uplink() { close(); }
 
   void send(const Message& message);

@@ -17,7 +17,6 @@ class NoticeReader {
   /// Without a queue, notices are only matched.
   NoticeReader(Domain& domain, const Group& notices, Peers& peers, CompletionQueue* queue)
       : domain_(domain), notices_(notices), peers_(peers), queue_(queue) {}
-  NoticeReader(const NoticeReader&) = delete;
   /// The endpoint must have stopped receiving. Don't hold the domain's lock.
   ~NoticeReader();
 

@@ -18,8 +18,6 @@ class CollectiveRequest : ompi_coll_base_nbc_request_t {
  public:
   /// The program owns the request, and frees it through its handle.
   CollectiveRequest(MPI_Comm comm, Mode mode);
-  CollectiveRequest(const CollectiveRequest&) = delete;
-  CollectiveRequest& operator=(const CollectiveRequest&) = delete;
 
   Schedule& schedule() { return schedule_; }
   MPI_Request handle() { return &super; }

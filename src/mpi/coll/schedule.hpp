@@ -31,8 +31,6 @@ bool has_roll_call(MPI_Comm comm, bool is_blocking);
 class Schedule {
  public:
   Schedule(MPI_Comm comm, Mode mode);
-  Schedule(const Schedule&) = delete;
-  Schedule& operator=(const Schedule&) = delete;
   ~Schedule();
 
   [[nodiscard]] MPI_Comm comm() const { return comm_; }

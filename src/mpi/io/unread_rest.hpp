@@ -10,8 +10,6 @@ namespace orrery::mpi::io {
 class UnreadRest {
  public:
   explicit UnreadRest(const coll::Block& buffer);
-  UnreadRest(const UnreadRest&) = delete;
-  UnreadRest& operator=(const UnreadRest&) = delete;
   ~UnreadRest();
 
   /// Before Open MPI converts that read. Returns false if there is no memory.

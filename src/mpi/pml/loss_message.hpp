@@ -19,8 +19,6 @@ namespace orrery::mpi::pml {
 class LossMessage {
  public:
   LossMessage() = default;
-  LossMessage(const LossMessage&) = delete;
-  LossMessage& operator=(const LossMessage&) = delete;
   /// Gives Open MPI its own text back.
   ~LossMessage();
 

@@ -37,8 +37,6 @@ class Messenger::Visit {
   explicit Visit(Messenger& messenger) : messenger_(messenger), held_(messenger.lock_) {}
   Visit(Messenger& messenger, std::try_to_lock_t only_try)
       : messenger_(messenger), held_(messenger.lock_, only_try) {}
-  Visit(const Visit&) = delete;
-  Visit& operator=(const Visit&) = delete;
   ~Visit() {
     if (!held_ || messenger_.first_ended_ == nullptr) return;
     Transfer* next = std::exchange(messenger_.first_ended_, nullptr);

@@ -31,8 +31,6 @@ class Relay {
   /// lists the ranks that its sender has lost. In a large one the thread looks out for the tag, so
   /// that no wildcard has to wait for it and keep every link in use.
   Relay(const Endpoint& endpoint, Group world, Tag tag);
-  Relay(const Relay&) = delete;
-  Relay& operator=(const Relay&) = delete;
 
   [[nodiscard]] bool has_large_world() const;
   /// In place of the endpoint's, since the thread may have taken the event from there.

@@ -18,8 +18,6 @@ class Ticker {
   /// Unless it may start a thread, and can, it uses Open MPI's. That has only a few KB of stack
   /// beside large thread-local arrays.
   Ticker(std::chrono::milliseconds interval, bool may_start_thread, std::function<void()> tick);
-  Ticker(const Ticker&) = delete;
-  Ticker& operator=(const Ticker&) = delete;
   /// Waits for a call that is under way.
   ~Ticker();
 

@@ -61,8 +61,6 @@ class Transfer : public ompi_request_t {
  public:
   /// The program's handle is its one holder.
   Transfer(const Call& call, bool persistent);
-  Transfer(const Transfer&) = delete;
-  Transfer& operator=(const Transfer&) = delete;
 
   static void* operator new(std::size_t length);
   static void operator delete(void* memory);
