@@ -11,14 +11,6 @@
 #include "launch/signals.hpp"
 
 namespace orrery::launch {
-namespace {
-
-bool has_children() {
-  siginfo_t unused{};
-  return ::waitid(P_ALL, 0, &unused, WEXITED | WNOHANG | WNOWAIT) == 0;
-}
-
-}  // namespace
 
 int Ending::status() const {
   return signal != 0 ? exit_status::of_signal(signal) : code;
@@ -77,7 +69,9 @@ void adopt_orphans() {
 }
 
 std::vector<pid_t> list_children() {
-  if (!has_children()) return {};
+  siginfo_t unused{};
+  const bool has_children = ::waitid(P_ALL, 0, &unused, WEXITED | WNOHANG | WNOWAIT) == 0;
+  if (!has_children) return {};
   std::vector<pid_t> children = proc::numbers_in("/proc");
   std::erase_if(children,
                 [](pid_t process) { return proc::status_of(process).parent != ::getpid(); });

@@ -11,30 +11,26 @@
 namespace orrery::mpi {
 namespace {
 
-sock_filter statement(std::uint16_t code, std::uint32_t operand) {
-  return {code, 0, 0, operand};
-}
-
 /// Loads the source address from the packet's header, and compares it with each of the others.
 std::vector<sock_filter> compile(std::uint32_t family, const std::set<HostAddress>& addresses) {
   const std::uint32_t word_count = family == AF_INET ? 1 : 4;
   const std::uint32_t source = SKF_NET_OFF + (family == AF_INET ? 12 : 8);
   std::vector<sock_filter> program;
   for (std::uint32_t word = 0; word < word_count; ++word) {
-    program.push_back(statement(BPF_LD | BPF_W | BPF_ABS, source + 4 * word));
-    program.push_back(statement(BPF_ST, word));
+    program.push_back(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, source + 4 * word));
+    program.push_back(BPF_STMT(BPF_ST, word));
   }
   for (const HostAddress& address : addresses) {
     if (address.family != family) continue;
     for (std::uint32_t word = 0; word < word_count; ++word) {
       const auto to_next_address = static_cast<std::uint8_t>(2 * (word_count - word) - 1);
-      program.push_back(statement(BPF_LD | BPF_MEM, word));
+      program.push_back(BPF_STMT(BPF_LD | BPF_MEM, word));
       program.push_back(
           {BPF_JMP | BPF_JEQ | BPF_K, 0, to_next_address, ntohl(address.words[word])});
     }
-    program.push_back(statement(BPF_RET | BPF_K, UINT32_MAX));
+    program.push_back(BPF_STMT(BPF_RET | BPF_K, UINT32_MAX));
   }
-  program.push_back(statement(BPF_RET | BPF_K, 0));
+  program.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
   return program;
 }
 

@@ -20,11 +20,6 @@ Block terms_of(const void* in, const Block& result) {
   return {in == MPI_IN_PLACE ? result.buffer : in, result.count, result.type};
 }
 
-/// A channel within this rank's own group.
-Channel reserve_local_channel(Schedule& schedule) {
-  return schedule.reserve_channel(schedule.local_comm());
-}
-
 void send_and_wait(Schedule& schedule, const Block& block, int to, Channel channel) {
   schedule.send(block, to, channel);
   schedule.wait();
@@ -69,14 +64,15 @@ void reduce_between_groups(Schedule& schedule, const Block& terms, const Block& 
                            int root) {
   const Channel across = schedule.reserve_channel(schedule.comm(), root);
   if (root == MPI_ROOT) return schedule.receive(result, 0, across);
-  const Block total = reduce_to_leader(schedule, terms, op, reserve_local_channel(schedule));
+  const Block total =
+      reduce_to_leader(schedule, terms, op, schedule.reserve_channel(schedule.local_comm()));
   if (across.comm->c_my_rank == 0) schedule.send(total, root, across);
 }
 
 void allreduce_between_groups(Schedule& schedule, const Block& terms, const Block& result,
                               MPI_Op op) {
   const Channel across = schedule.reserve_channel(schedule.comm());
-  const Channel local = reserve_local_channel(schedule);
+  const Channel local = schedule.reserve_channel(schedule.local_comm());
   const Block total = reduce_to_leader(schedule, terms, op, local);
   if (local.comm->c_my_rank == 0) swap_between_leaders(schedule, total, result, across);
   broadcast_by_tree(schedule, result, 0, local);
@@ -194,7 +190,7 @@ void reduce_scatter(Schedule& schedule, const void* in, void* out, const int* co
   if (OMPI_COMM_IS_INTRA(comm) && (size <= few_ranks || has_long_shares)) {
     return reduce_scatter_directly(schedule, terms, result, counts, op);
   }
-  const Channel local = reserve_local_channel(schedule);
+  const Channel local = schedule.reserve_channel(schedule.local_comm());
   const Channel across = OMPI_COMM_IS_INTER(comm) ? schedule.reserve_channel(comm) : Channel{};
   Block total = reduce_to_leader(schedule, terms, op, local);
   if (comm->c_my_rank != 0) return schedule.receive(result, 0, local);

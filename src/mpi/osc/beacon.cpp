@@ -16,11 +16,6 @@ bool membarrier(int command) {
   return ::syscall(SYS_membarrier, command, 0, 0) == 0;
 }
 
-/// The neighbours' parts would take those that the program counts on.
-bool has_few_addresses() {
-  return address_space_limit() != UINT64_MAX;
-}
-
 }  // namespace
 
 /// A core dump would fill in all its pages.
@@ -30,7 +25,8 @@ Beacon::Beacon(Descriptor file, Mapping mapping)
 }
 
 std::optional<Beacon> Beacon::make() {
-  if (!Gate::is_possible() || has_few_addresses() ||
+  // Under a limit, the neighbours' parts would take the addresses that the program counts on.
+  if (!Gate::is_possible() || address_space_limit() != UINT64_MAX ||
       !membarrier(MEMBARRIER_CMD_REGISTER_GLOBAL_EXPEDITED))
     return std::nullopt;
   Descriptor file = create_shared_memory("orrery-beacon", length).value_or(Descriptor());

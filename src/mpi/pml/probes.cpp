@@ -79,18 +79,10 @@ int look(const Probe& probe, Request* standing, int* found) {
   return error_of_loss;
 }
 
-int look_until_found(const Probe& probe) {
-  int found = 0;
-  int error = OMPI_SUCCESS;
-  for (Request standing; found == 0 && error == OMPI_SUCCESS;)
-    error = look(probe, &standing, &found);
-  return error;
-}
-
 }  // namespace
 
 int probe(int from, int tag, MPI_Comm comm, MPI_Status* status) {
-  return look_until_found({from, tag, comm, nullptr, status});
+  return claim(from, tag, comm, nullptr, status);
 }
 
 int try_to_probe(int from, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
@@ -98,7 +90,11 @@ int try_to_probe(int from, int tag, MPI_Comm comm, int* found, MPI_Status* statu
 }
 
 int claim(int from, int tag, MPI_Comm comm, MPI_Message* message, MPI_Status* status) {
-  return look_until_found({from, tag, comm, message, status});
+  int found = 0;
+  int error = OMPI_SUCCESS;
+  for (Request standing; found == 0 && error == OMPI_SUCCESS;)
+    error = look({from, tag, comm, message, status}, &standing, &found);
+  return error;
 }
 
 int try_to_claim(int from, int tag, MPI_Comm comm, int* found, MPI_Message* message,
