@@ -1,6 +1,5 @@
 // Sends, receives and peeks.
 #include "provider/endpoint.hpp"
-#include "provider/errors.hpp"
 
 namespace orrery::provider {
 

@@ -1,7 +1,6 @@
 // What a host needs to run Orrery well: facts that are probed, and advice that follows from them.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 

@@ -2,7 +2,6 @@
 // what follows from it. All read the same roll in the same way, so none has to give orders.
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 

@@ -3,7 +3,6 @@
 #include <sys/mman.h>
 
 #include "rank/memory/send_pool.hpp"
-#include "wire/commands.hpp"
 
 namespace orrery::rank {
 
