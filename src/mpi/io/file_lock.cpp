@@ -64,11 +64,7 @@ FileLock part_of(FileLock lock, off_t start, off_t end) {
 }
 
 struct flock request_for(const FileLock& lock, short type) {
-  struct flock request {};
-  request.l_type = type;
-  request.l_start = lock.start;
-  request.l_len = lock.end - lock.start;
-  return request;
+  return {.l_type = type, .l_start = lock.start, .l_len = lock.end - lock.start};
 }
 
 /// Signs and marks are set with F_OFD_SETLK, so that one handle never removes another's.

@@ -102,14 +102,10 @@ int access(MPI_File file, Arguments... arguments) {
   return OMPI_SUCCESS;
 }
 
-template <auto entry, typename... Arguments>
-void wrap_access(int (*&call)(MPI_File, Arguments...)) {
-  inner<entry> = std::exchange(call, access<entry, Arguments...>);
-}
-
 template <auto... entries>
 void wrap_accesses(Table& table) {
-  (wrap_access<entries>(table.*entries), ...);
+  ((inner<entries> = table.*entries), ...);
+  ((table.*entries = access<entries>), ...);
 }
 
 }  // namespace

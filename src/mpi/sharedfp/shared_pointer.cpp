@@ -35,10 +35,7 @@ off_t own_sign() {
 }
 
 short sign(int descriptor, int command, short type, off_t place, off_t bytes = 1) {
-  struct flock request {};
-  request.l_type = type;
-  request.l_start = place;
-  request.l_len = bytes;
+  struct flock request = {.l_type = type, .l_start = place, .l_len = bytes};
   return ::fcntl(descriptor, command, &request) == 0 ? request.l_type : short{F_UNLCK};
 }
 
@@ -74,7 +71,6 @@ SharedPointer::~SharedPointer() {
 
 /// A file that is only read leaves no trace outside its own folder.
 int SharedPointer::open(MPI_Comm members, const std::string& file, bool needs_locks, bool writes) {
-  const mca_coll_base_comm_coll_t& calls = *members->c_coll;
   const char* local_folder = ompi_process_info.job_session_dir;
   if (local_folder != nullptr && !ompi_group_have_remote_peers(members->c_local_group))
     return open_in(local_folder, true, members, needs_locks);
@@ -86,8 +82,7 @@ int SharedPointer::open(MPI_Comm members, const std::string& file, bool needs_lo
     if (error != OMPI_SUCCESS || exists()) break;
     std::array<char, PATH_MAX> folder{};
     if (writes) spare.copy(folder.data(), folder.size() - 1);
-    error = calls.coll_bcast(folder.data(), folder.size(), MPI_CHAR, 0, members,
-                             calls.coll_bcast_module);
+    error = ORRERY_COLLECTIVE(bcast, members, folder.data(), folder.size(), MPI_CHAR, 0);
     if (error == OMPI_SUCCESS && folder[0] == '/')
       error = open_in(folder.data(), false, members, needs_locks);
     // The members' locks there must meet, which the choice of the data's folder doesn't vouch for.
@@ -98,15 +93,13 @@ int SharedPointer::open(MPI_Comm members, const std::string& file, bool needs_lo
 
 /// Each must see a lock that only the root has.
 int SharedPointer::close_unless_locks_meet(MPI_Comm members) {
-  const mca_coll_base_comm_coll_t& calls = *members->c_coll;
   const bool is_root = ompi_comm_rank(members) == 0;
   if (is_root) sign(descriptor_, F_OFD_SETLK, F_RDLCK, place_of_roots_sign);
-  int error = calls.coll_barrier(members, calls.coll_barrier_module);
+  int error = ORRERY_COLLECTIVE(barrier, members);
   if (error != OMPI_SUCCESS) return error;
   int meet =
       is_root || sign(descriptor_, F_OFD_GETLK, F_WRLCK, place_of_roots_sign) != F_UNLCK ? 1 : 0;
-  error = calls.coll_allreduce(MPI_IN_PLACE, &meet, 1, MPI_INT, MPI_MIN, members,
-                               calls.coll_allreduce_module);
+  error = ORRERY_COLLECTIVE(allreduce, members, MPI_IN_PLACE, &meet, 1, MPI_INT, MPI_MIN);
   if (meet == 0) close();
   return error;
 }
@@ -118,14 +111,12 @@ int SharedPointer::open_in(std::string path, bool mapped, MPI_Comm members, bool
   if (is_root) create(path);
   // Some file systems have no locks.
   if (is_root && !mapped && !advance(0)) close();
-  const mca_coll_base_comm_coll_t& calls = *members->c_coll;
-  int error = calls.coll_bcast(&path[start_of_name], pattern.size(), MPI_CHAR, 0, members,
-                               calls.coll_bcast_module);
+  int error = ORRERY_COLLECTIVE(bcast, members, &path[start_of_name], pattern.size(), MPI_CHAR, 0);
   if (error != OMPI_SUCCESS) return error;
   if (!is_root) adopt(::open(path.c_str(), O_RDWR | O_CLOEXEC), path);
   std::array votes{exists() && (!mapped || map()) ? 1 : 0, needs_locks ? 0 : 1};
-  error = calls.coll_allreduce(MPI_IN_PLACE, votes.data(), votes.size(), MPI_INT, MPI_MIN, members,
-                               calls.coll_allreduce_module);
+  error = ORRERY_COLLECTIVE(allreduce, members, MPI_IN_PLACE, votes.data(), votes.size(), MPI_INT,
+                            MPI_MIN);
   const auto [all_have_it, none_needs_locks] = votes;
   takes_locks_ = none_needs_locks != 0;
   if (all_have_it == 0) close();
