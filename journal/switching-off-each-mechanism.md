@@ -49,7 +49,7 @@ Larkspur's rows are ms added to the step. The others are in us, by `send_buffere
 | Bursts of 32 to 64 KB on the lanes | `--halo-bytes 65536 --scale 0.025 --compute-ms 1` | 10.8, 12.7, 12.8 | 11.2, 13.5, 12.9 |
 | | A stencil of 48 KB | 518, 530, 525 | 505, 534, 533 |
 
-- **`BacklogGrace` stays narrowly.** Over loopback, the rule for idle links has taken over nearly all its work. That rule needs a wide window or 4 Gbit/s, and an idle link, and no other link was timed.
+- **`BacklogGrace` stays narrowly.** Over loopback, the rule for idle links has taken over nearly all its work. That rule needs a wide window or 4 Gbit/s, and an idle link, and no other link was timed. It [went later](shortening-the-source.md#a-second-pass).
 - **The rule for bursts of 32 to 64 KB stays narrowly.** It has eight lines, and gained 1 to 6% in each pair.
 - **Lent cores no longer matter to a stencil,** which direct connections now carry. They stay for long messages and the short step.
 
