@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/time.hpp"
+
 namespace orrery::mpi::osc {
 namespace {
 

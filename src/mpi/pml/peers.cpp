@@ -4,6 +4,8 @@
 #include <cstring>
 #include <thread>
 
+#include "base/time.hpp"
+
 namespace orrery::mpi::pml {
 namespace {
 
