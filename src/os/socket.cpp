@@ -321,7 +321,7 @@ void widen_receive_window(const Descriptor& socket) {
 }
 
 void set_keepalive(const Descriptor& socket, bool is_on) {
-  if (is_on) set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  for (const int time : {TCP_KEEPIDLE, TCP_KEEPINTVL}) set_option(socket, IPPROTO_TCP, time, 1);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, is_on ? 1 : 0);
 }
 

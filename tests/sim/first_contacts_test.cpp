@@ -101,5 +101,18 @@ TEST_F(FirstContacts, AMachineThatStallsIsNotSwamped) {
   EXPECT_LT(total(&Traffic::knocks), machines);
 }
 
+/// Every machine links to one that has lost a rank, though each has few links of its own.
+TEST_F(FirstContacts, NorIsOneThatHasLostARankAndIsSlowToConnect) {
+  world_.kill(world_.rank(far));
+  world_.network.drops = [](const Socket& socket, const Segment& /*segment*/) {
+    return socket.site == far || socket.other->site == far;
+  };
+  world_.run_for(1s);
+  const std::uint64_t before = world_.network.traffic(far).datagrams;
+  world_.run_for(1s);
+  EXPECT_LT(world_.network.traffic(far).datagrams - before, 8 * machines);
+  EXPECT_LT(total(&Traffic::knocks), 4 * machines);
+}
+
 }  // namespace
 }  // namespace orrery::sim

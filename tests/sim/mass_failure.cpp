@@ -15,7 +15,7 @@ int main(int count, char** arguments) {
                                                       {"drawn", Plan::Pattern::drawn}};
   CLI::App app("Freezes many simulated machines at once, and wakes them again");
   app.add_option("machines", plan.machines, "the job's size")->check(CLI::Range(10, 20'000));
-  app.add_option("--ranks", plan.ranks_per_machine, "on each machine")->check(CLI::Range(1, 64));
+  app.add_option("--ranks", plan.ranks_per_machine, "on each machine")->check(CLI::Range(1, 128));
   app.add_option("--one-in", plan.one_in, "the share that fails")->check(CLI::Range(2, 20'000));
   app.add_option("--pattern", plan.pattern, "which machines fail")
       ->transform(CLI::CheckedTransformer(patterns));
@@ -37,8 +37,9 @@ int main(int count, char** arguments) {
   fmt::print("{} false losses, {} untold, {} still lost; all knew in {} ms, back in {} ms; ",
              result.false_losses, result.untold, result.still_lost, result.slowest_loss / 1ms,
              result.slowest_return / 1ms);
-  fmt::print("datagrams a second: calm {}, mean {}, peak {}, final {}; {} overflows\n",
-             result.calm_rate, result.mean_rate, result.peak_rate, result.final_rate,
-             result.overflows);
+  fmt::print(
+      "datagrams a second: calm {}, mean {}, peak {}, final {}; {} overflows; {} KB of state\n",
+      result.calm_rate, result.mean_rate, result.peak_rate, result.final_rate, result.overflows,
+      result.state_bytes / kibibyte);
   return result.holds() ? 0 : 1;
 }

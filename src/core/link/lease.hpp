@@ -105,7 +105,7 @@ class Lease {
   [[nodiscard]] Duration round_trip() const { return round_trip_.value(); }
   [[nodiscard]] Duration round_trip_with_queues() const { return round_trip_.with_queues(); }
 
-  /// As in `Links::are_many`, but never for a neighbour, whose silence is news.
+  /// As in `Links::spares_peers`, but never for a neighbour, whose silence is news.
   bool is_one_of_many = false;
 
  private:

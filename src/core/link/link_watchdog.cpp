@@ -116,14 +116,14 @@ void LinkWatchdog::tick(Duration elapsed, Duration missed) {
     Machine& machine = *directory_.met()[index];
     Link& link = machine.link;
     if (!link.wanted() || directory_.is_self(machine)) continue;
-    machine.lease.is_one_of_many = links_.are_many() && !machine.neighbour;
+    machine.lease.is_one_of_many = links_.spares_peers() && !machine.neighbour;
     const bool may_wait = links_.are_many() && link.acknowledgement == Urgency::idle &&
                           link.quiet_ticks < ticks_before_idle_acknowledgement;
     if (link.acknowledgement != Urgency::none && !may_wait) links_.list(machine);
     if (++link.quiet_ticks == ticks_before_trim) link.stream.trim();
     time_idleness(machine, elapsed, missed);
     if (link.idleness.is_idle()) continue;
-    const bool may_connect = !links_.are_many() || links_.dials(machine) ||
+    const bool may_connect = !links_.spares_peers() || links_.dials(machine) ||
                              machine.lease.allows_extra_ping(environment_.now);
     if (link.connection == ConnectionState::none && may_connect) links_.connect(machine);
     knock_if_in_doubt(machine);
@@ -165,7 +165,7 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
                            link.black_hole.waited() >= Knocks::interval / 2 ||
                            (is_silent && links_.dials(machine));
   if (!is_in_doubt || !link.knocks.are_due(now)) return;
-  if (links_.are_many() && (is_silent || !is_turn_)) return;
+  if (links_.spares_peers() && (is_silent || !is_turn_)) return;
   const Duration round_trip = likely_round_trip(machine, directory_);
   if (is_silent && round_trip < shortest_trip_to_knock_in_silence) return;
   const Duration usual_wait = std::max(round_trip, machine.lease.round_trip_with_queues());
@@ -176,13 +176,14 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
                               .patience = at_most(300ms) + 3 * usual_wait / 2});
 }
 
-/// Errors may be waiting for a roster that has changed. And a path that passes nothing but knocks
-/// must not hang the stream, unless cuts explain that.
+/// Errors may be waiting for a roster that has changed, unless an eviction has brought them. And a
+/// path that passes nothing but knocks must not hang the stream, unless cuts explain that.
 bool LinkWatchdog::is_excused_by_knocks(const Machine& machine) const {
   const Link& link = machine.link;
+  const bool has_evicted = links_.spares_peers() && link.evictions.count() > 0;
   return link.knocks.since_proof(environment_.now, links_.dials(machine)) < stall_limit &&
          !link.knocks.are_overruled(environment_.now) &&
-         !(link.state == LinkState::opening && machine.gossip.roster_changed) &&
+         !(link.state == LinkState::opening && machine.gossip.roster_changed && !has_evicted) &&
          link.stall.unexplained() < timing::longest_lane_stall;
 }
 
@@ -309,8 +310,7 @@ void LinkWatchdog::time_stall(Machine& machine, Duration elapsed, Duration misse
 /// Among many machines, neither a knock nor a new connection is tried then, as both would wait too.
 bool LinkWatchdog::waits_only_for_agent(const Machine& machine) {
   const Link& link = machine.link;
-  if (link.stall.age() < turn_interval || !(links_.are_many() || directory_.is_large_job()))
-    return false;
+  if (link.stall.age() < turn_interval || !links_.spares_peers()) return false;
   if (link.connection == ConnectionState::up)
     return !environment_.network.carried_in_stream(machine.id).has_undelivered;
   if (link.connection == ConnectionState::dialling)
@@ -337,7 +337,7 @@ void LinkWatchdog::watch_progress(Machine& machine, Duration elapsed, Duration m
   const auto is_spared = [&] {
     if (link.stall.age() < turn_interval || link.stall.length >= 2 * stall_limit) return false;
     if (link.connection != ConnectionState::up) return waits_only_for_agent(machine);
-    return links_.are_many() && !environment_.network.carried_in_stream(machine.id).backs_off;
+    return links_.spares_peers() && !environment_.network.carried_in_stream(machine.id).backs_off;
   };
   if (has_stalled_too_long(machine, directory_, environment_) && !is_excused_by_knocks(machine)) {
     links_.give_up(machine, Evidence::no_connection);

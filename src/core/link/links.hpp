@@ -66,9 +66,10 @@ class Links {
     machine.link.was_wanted = true;
     if (machine.link.state == LinkState::dormant) open(machine, since);
   }
-  /// If so, its peers are likely to have as many. A slow machine then gets every retry hundreds of
-  /// times over, and falls further behind. So retries are rare, and need a sign of a real loss.
   [[nodiscard]] bool are_many() const { return wanted_ > few_machines / 2; }
+  /// If so, a peer may have hundreds of links. A slow one would get every retry hundreds of times
+  /// over, and fall further behind. So retries are rare, and need a sign of a real loss.
+  [[nodiscard]] bool spares_peers() const { return are_many() || directory_.is_large_job(); }
   /// Also for a lost machine, which must just have answered a ping.
   void open(Machine& machine, Instant since = Instant::max());
   /// For a lost machine that has just answered, whose link has never been wanted, and whose ranks

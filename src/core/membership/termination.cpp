@@ -138,14 +138,11 @@ bool Termination::needs_order_to_stop(const Machine& machine) const {
   return !machine.knows_of_stop && may_yet_speak(machine);
 }
 
-void Termination::pass_stop_on() {
-  for (Machine* neighbour : neighbours_) {
-    if (needs_order_to_stop(*neighbour)) heartbeat_writer_.ping(*neighbour);
-  }
-}
-
 void Termination::tick() {
-  if (heartbeat_writer_.tidings.stop_status != 0) pass_stop_on();
+  for (Machine* neighbour : neighbours_) {
+    if (heartbeat_writer_.tidings.stop_status != 0 && needs_order_to_stop(*neighbour))
+      heartbeat_writer_.ping(*neighbour);
+  }
   count_finished();
   if (finished_ > 0 && !counted_all())
     heartbeat_writer_.ping(directory_[directory_.after_self(finished_)]);

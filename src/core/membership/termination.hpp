@@ -55,7 +55,6 @@ class Termination : DetectorPart {
   [[nodiscard]] bool needs_order_to_stop(const Machine& machine) const;
   [[nodiscard]] bool misses_last_work() const;
   void call_roll();
-  void pass_stop_on();
   void hear_of_team(const Machine& machine, const wire::Heartbeat& heartbeat);
 
   std::size_t& finished_ = heartbeat_writer_.tidings.finished;

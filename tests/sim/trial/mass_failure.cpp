@@ -1,5 +1,7 @@
 #include "sim/trial/mass_failure.hpp"
 
+#include <malloc.h>
+
 #include <numeric>
 
 #include "sim/checks/deadline.hpp"
@@ -49,6 +51,7 @@ class MassFailure final : Observer {
       result_.untold = pairs * plan_.ranks_per_machine * plan_.ranks_per_machine - told_;
     for (Site site = 0; site < plan_.machines; ++site)
       result_.overflows += world_.network.traffic(site).overflows;
+    result_.state_bytes = largest_state();
     return result_;
   }
 
@@ -80,24 +83,44 @@ class MassFailure final : Observer {
     for (const Site site : victims_) world_.wake(world_.agent(site));
   }
 
+  /// Among dense machines, a report for each pair of ranks would take hours.
+  bool intercepts(Process& process, const wire::PeerReport& report) override {
+    if (report.further > 0) announced(process, report);
+    return report.further > 0;
+  }
+
   void announced(Process& process, const wire::PeerReport& report) override {
     // The process's own record of the reports would take gigabytes.
     process.reports.clear();
     process.standings.clear();
+    const std::uint64_t peers = 1U + report.further;
     if (report.change != PeerChange::lost) {
-      --result_.still_lost;
+      result_.still_lost -= peers;
       result_.slowest_return = world_.now() - ended_at_;
       return;
     }
-    ++result_.still_lost;
+    result_.still_lost += peers;
     const bool fails_here = fails_[process.agent().site()];
     const bool fails_there = fails_[report.peer.machine.value];
     if (is_harmless() || (!fails_here && !fails_there)) {
-      ++result_.false_losses;
+      result_.false_losses += peers;
     } else if (!fails_here && world_.now() < ended_at_) {
       result_.slowest_loss = world_.now() - failed_at_;
-      if (result_.slowest_loss <= error_deadline) ++told_;
+      if (result_.slowest_loss <= error_deadline) told_ += peers;
     }
+  }
+
+  /// The most that ending one engine gives back to the heap, for a victim and for a survivor.
+  std::uint64_t largest_state() {
+    const auto heap_bytes = [] { return ::mallinfo2().uordblks + ::mallinfo2().hblkhd; };
+    const auto survivor = static_cast<Site>(std::ranges::find(fails_, false) - fails_.begin());
+    std::uint64_t most = 0;
+    for (const Site site : {victims_.front(), survivor}) {
+      const std::uint64_t before = heap_bytes();
+      world_.agent(site).discard_engine();
+      most = std::max(most, before - std::min(before, heap_bytes()));
+    }
+    return most;
   }
 
   void run_for(Duration duration) {

@@ -37,6 +37,7 @@ struct MassFailureResult {
   std::uint64_t peak_rate = 0;     ///< The most that any agent sent in any second.
   std::uint64_t final_rate = 0;    ///< The mean in the last second.
   std::uint64_t overflows = 0;     ///< Of the receive queues.
+  std::uint64_t state_bytes = 0;   ///< Of an engine at the end, with no report acknowledged.
 
   [[nodiscard]] bool holds() const { return false_losses == 0 && untold == 0 && still_lost == 0; }
 };

@@ -233,6 +233,9 @@ void Agent::complete(core::SessionId session, const wire::CompletionReport& repo
 void Agent::announce(core::SessionId session, const wire::PeerReport& report) {
   Process& process = process_of(session);
   const auto made = process.withheld_news.extract(report.serial);
+  for (Observer* observer : world_.observers) {
+    if (observer->intercepts(process, report)) return;
+  }
   for (const wire::PeerId peer : wire::peers_of(report).each()) {
     process.library().deliver(bytes_of(report.of(peer)), {}, true,
                               made ? std::optional{made.mapped()} : std::nullopt);

@@ -142,6 +142,8 @@ class Observer {
   virtual void posted(Operation&) {}
   /// The buffer is still there to be looked at.
   virtual void completed(Operation&) {}
+  /// True if the process is to be spared a report, which may be about a whole machine.
+  virtual bool intercepts(Process&, const wire::PeerReport&) { return false; }
   /// The process's standing has been brought up to date.
   virtual void announced(Process&, const wire::PeerReport&) {}
   /// Comes before the bytes change. Either the agent or the owner itself is storing them.
