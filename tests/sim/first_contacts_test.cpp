@@ -61,6 +61,18 @@ TEST_F(FirstContacts, ALoneOneOutlastsALease) {
   EXPECT_TRUE(send.succeeded());
 }
 
+/// The dialler's kernel sees nothing amiss, so only the other end's heartbeat can tell it.
+TEST_F(FirstContacts, AConnectionThatIsDeadFromItsHelloOnIsReplaced) {
+  const auto dead = std::make_shared<const Socket*>();
+  world_.network.drops = [dead](const Socket& socket, const Segment& segment) {
+    if (*dead == nullptr && segment.kind == Segment::Kind::hello) *dead = &socket;
+    return *dead == &socket;
+  };
+  const Operation& send = world_.rank(0).send(world_.rank(far).id(), {});
+  world_.run_for(2s);
+  EXPECT_TRUE(send.succeeded());
+}
+
 TEST_F(FirstContacts, ACutOfThePairStillFailsBothEndsInTime) {
   world_.network.shape.longest_hold = 1s;
   world_.cut({0}, {far});

@@ -230,7 +230,8 @@ void Detector::hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView
     backdate_opening(link, environment_.now, roster_wanted_at);
     links_.want(machine, roster_wanted_at);
   }
-  const bool half_open = heartbeat.wants_connection != 0 && link.is_connected_or_parked() &&
+  const bool half_open = heartbeat.wants_connection != 0 &&
+                         link.connection != ConnectionState::none &&
                          heartbeat.connection == link.connection_number;
   if (!half_open) return;
   links_.reconnect(machine);
