@@ -153,7 +153,9 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
   const Instant now = environment_.now;
   if (const auto knocked_at = environment_.network.take_answered_knock(machine.id))
     link.knocks.note_answer(*knocked_at);
-  if ((is_turn_ || link.connection != ConnectionState::up) && waits_only_for_agent(machine)) {
+  // A redial is heard also on a path that drops large packets, so a fresh one proves nothing.
+  const bool is_due = !link.greeted || (is_turn_ && now - link.dialled_at >= turn_interval);
+  if (is_due && waits_only_for_agent(machine)) {
     // The other kernel's acknowledgements take the place of knocks, so it is given more to answer.
     link.knocks.note_answer(now - 3 * turn_interval);
     link.knocks.note_caller(now - 3 * turn_interval);
