@@ -28,15 +28,21 @@ TEST(MemoryMap, FindsWhereASharedFileIsHiddenOrProtected) {
   }
 }
 
+using Way = std::function<std::optional<bool>(const MemoryMap&, wire::Extent, Use)>;
+
+std::vector<Way> both_ways() {
+  return {&MemoryMap::allows, &MemoryMap::look_up};
+}
+
 TEST(MemoryMap, GivesTheSameAnswersInEitherWay) {
   const MemoryMap map = MemoryMap::of_this_process();
   const Mapping pages = map_pages(6);
   const auto page = [&](std::size_t number) { return pages.bytes().data() + number * page_bytes; };
   ::mprotect(page(2), page_bytes, PROT_READ);
   ::mprotect(page(4), page_bytes, PROT_NONE);
-  for (const auto way : {&MemoryMap::allows, &MemoryMap::look_up}) {
+  for (const Way& way : both_ways()) {
     const auto allows = [&](std::size_t first, std::size_t length, Use use) {
-      return (map.*way)({address_of(page(first)), length}, use).value();
+      return way(map, {address_of(page(first)), length}, use).value();
     };
     EXPECT_TRUE(allows(0, 2 * page_bytes, Use::write));
     EXPECT_FALSE(allows(0, 2 * page_bytes + 1, Use::write));
@@ -44,7 +50,7 @@ TEST(MemoryMap, GivesTheSameAnswersInEitherWay) {
     EXPECT_TRUE(allows(0, 4 * page_bytes, Use::read));
     EXPECT_FALSE(allows(0, 6 * page_bytes, Use::read));
     EXPECT_FALSE(allows(5, SIZE_MAX / 2, Use::read));
-    EXPECT_EQ((map.*way)({page_bytes, 1}, Use::read), false);
+    EXPECT_EQ(way(map, {page_bytes, 1}, Use::read), false);
   }
 }
 
@@ -53,9 +59,9 @@ TEST(MemoryMap, TellsSharedFromPrivate) {
   const Mapping own = map_pages(1);
   const Mapping shared =
       create_shared_memory("test", page_bytes).and_then(Mapping::of_shared_memory).value();
-  for (const auto way : {&MemoryMap::allows, &MemoryMap::look_up}) {
-    EXPECT_EQ((map.*way)({address_of(own.bytes().data()), 1}, Use::share), false);
-    EXPECT_EQ((map.*way)({address_of(shared.bytes().data()), 1}, Use::share), true);
+  for (const Way& way : both_ways()) {
+    EXPECT_EQ(way(map, {address_of(own.bytes().data()), 1}, Use::share), false);
+    EXPECT_EQ(way(map, {address_of(shared.bytes().data()), 1}, Use::share), true);
   }
 }
 
