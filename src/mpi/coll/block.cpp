@@ -1,7 +1,10 @@
 #include "mpi/coll/block.hpp"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstring>
 #include <span>
 
@@ -52,7 +55,31 @@ void copy_between_layouts(const Block& from, const Block& to) {
   }
 }
 
+/// `free` gives long blocks back to the kernel, and faulting their pages in again takes several
+/// times as long as a message of that length. So the last few are kept.
+std::array<std::atomic<char*>, 8> spare_blocks;
+
+std::span<std::atomic<char*>> places_for(std::size_t bytes) {
+  return std::span{spare_blocks}.first(bytes >= 64 << 10 && bytes <= 2 << 20 ? spare_blocks.size() : 0);
+}
+
 }  // namespace
+
+Scratch allocate(std::size_t bytes) {
+  for (std::atomic<char*>& place : places_for(bytes)) {
+    char* memory = place.exchange(nullptr);
+    if (::malloc_usable_size(memory) >= bytes) return Scratch(memory);
+    std::free(memory);
+  }
+  return Scratch(static_cast<char*>(std::malloc(bytes)));
+}
+
+void Recycler::operator()(char* memory) const {
+  for (std::atomic<char*>& place : places_for(::malloc_usable_size(memory))) {
+    if (memory != nullptr) memory = place.exchange(memory);
+  }
+  std::free(memory);
+}
 
 int copy(const Block& from, const Block& to) {
   const int outcome = from.bytes() > to.bytes() ? MPI_ERR_TRUNCATE : MPI_SUCCESS;

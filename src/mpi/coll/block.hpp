@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <memory>
-#include <new>
 
 #include "mpi/pieces.hpp"
 
@@ -36,12 +35,12 @@ struct Block {
   MPI_Datatype type = MPI_BYTE;
 };
 
-/// Memory for a collective's own use. It is null if there was none to be had.
-using Scratch = std::unique_ptr<char[]>;
-
-inline Scratch allocate(std::size_t bytes) {
-  return Scratch(new (std::nothrow) char[bytes]);
-}
+struct Recycler {
+  void operator()(char* memory) const;
+};
+/// Memory for a call's own use. It is null if there was none to be had.
+using Scratch = std::unique_ptr<char[], Recycler>;
+Scratch allocate(std::size_t bytes);
 
 /// Copies what a message would. Returns MPI_ERR_TRUNCATE if not all of it fits.
 int copy(const Block& from, const Block& to);

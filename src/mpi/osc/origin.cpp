@@ -9,7 +9,7 @@ namespace {
 /// Below this, the copies into a parcel and out of it cost less than a transfer of its own.
 constexpr std::size_t short_access = 16 << 10;
 /// Up to here they still do if the target is waiting in MPI.
-constexpr std::size_t longest_in_records = 512 << 10;
+constexpr std::size_t longest_in_records = 16 << 20;
 
 int error_of(const Result<Completion>& outcome) {
   if (outcome) return MPI_SUCCESS;

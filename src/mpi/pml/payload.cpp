@@ -1,7 +1,5 @@
 #include "mpi/pml/payload.hpp"
 
-#include <cstdlib>
-
 #include "mpi/coll/block.hpp"
 
 namespace orrery::mpi::pml {
@@ -28,7 +26,7 @@ Bytes Payload::in_place() const {
 }
 
 std::optional<Bytes> Payload::stage() {
-  copy_ = std::malloc(length_);
+  copy_ = coll::allocate(length_).release();
   if (copy_ == nullptr) return std::nullopt;
   return Bytes{copy_, length_};
 }
@@ -50,7 +48,7 @@ void Payload::unpack(std::size_t length) const {
 
 void Payload::unstage() {
   void* copy = std::exchange(copy_, nullptr);
-  if (room_.start == nullptr) return std::free(copy);
+  if (room_.start == nullptr) return coll::Recycler{}(static_cast<char*>(copy));
   give_back(std::exchange(room_, {}), length_);
 }
 
