@@ -33,10 +33,6 @@ class DirectConnections {
   }
   /// For a read that suits ShortReads. False if the caller has to submit the command.
   bool read(const wire::AccessCommand& command);
-  /// Whether such a message lacks room that an answer is about to make.
-  [[nodiscard]] bool awaits_window_for(std::size_t length) const {
-    return policy_.is_window_half_full() && !policy_.has_window_for(length);
-  }
   [[nodiscard]] bool is_connected_to(wire::PeerId peer) const { return place_of(peer).has_value(); }
   /// If `has_unwritten` holds after a send, the host calls `write_held` before the next wait.
   [[nodiscard]] bool has_unwritten() const { return unwritten_ != 0; }

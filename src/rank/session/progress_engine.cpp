@@ -100,18 +100,6 @@ bool ProgressEngine::read_sockets(Caller caller, Instant now) {
   return true;
 }
 
-/// Nothing else reads the acknowledgements during a run of posts.
-void ProgressEngine::await_window(std::size_t length) {
-  constexpr Duration cost_of_agents = 100us;
-  const Instant start = Clock::now();
-  for (Instant now = start; reports_.direct() != nullptr && now < start + cost_of_agents &&
-                            reports_.direct()->awaits_window_for(length);
-       now = Clock::now()) {
-    if (read_sockets(Caller::application, now)) reports_.answer_directly();
-  }
-  delegate_due_tasks();
-}
-
 Duration ProgressEngine::prepare_sockets_for(Duration nap, bool is_loan) {
   if (!reports_.sockets().is_in_use() || reports_.direct() == nullptr) return nap;
   if (reports_.direct()->has_unread()) return {};

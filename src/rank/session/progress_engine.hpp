@@ -93,8 +93,6 @@ class ProgressEngine {
 
   /// Returns whether there was a record.
   bool read_sockets(Caller caller, Instant now);
-  /// For the post of a long message that may go on a direct connection.
-  void await_window(std::size_t length);
   /// For a thread that is about to sleep or to lend its core. Returns for how long it may.
   Duration prepare_sockets_for(Duration nap, bool is_loan);
 

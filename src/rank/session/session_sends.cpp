@@ -5,7 +5,6 @@
 #include "rank/memory/page_check.hpp"
 #include "rank/session/post_patience.hpp"
 #include "rank/session/session.hpp"
-#include "rank/session/test_policy.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -222,7 +221,6 @@ ByteSpan Session::take_from_pool(const Intent& intent, std::size_t length, Proto
   const bool is_direct = length > wire::inline_limit && may_go_directly(intent);
   if (!send_pool_.wants(length, wish == Protocol::automatic ? protocol_ : wish, is_direct))
     return {};
-  if (is_direct && !test_policy.overlaps()) progress_.await_window(length);
   ByteSpan copy = send_pool_.take(length);
   if (!copy.empty()) return copy;
   progress_.drain();
