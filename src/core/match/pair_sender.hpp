@@ -123,14 +123,8 @@ class PairSender {
   /// a long message, for which a first ring is worth asking at once.
   bool shares_pool_with(wire::PeerId peer);
   /// For a send that a ring has just taken.
-  [[nodiscard]] wire::CompletionReport report_of(const wire::SendCommand& command) const {
-    return {.protocol = Protocol::eager,
-            .request = command.request,
-            .peer = command.peer,
-            .incarnation = pairs_[command.peer.slot.value]->incarnation,
-            .tag = command.tag,
-            .length = command.buffer.length,
-            .value = command.immediate};
+  [[nodiscard]] Incarnation incarnation_of(wire::PeerId peer) const {
+    return find(peer)->incarnation;
   }
 
   /// A SendCommand for that peer is being submitted.

@@ -74,16 +74,13 @@ void RingTransfers::advance(Instant now) {
 }
 
 void RingTransfers::expire(Instant now) {
-  remove_from(pushes_, [&](const Transfer& transfer) {
-    if (now < transfer.expires_at) return false;
-    end_push(transfer);
-    return true;
-  });
-  remove_from(pulls_, [&](const Transfer& transfer) {
-    if (now < transfer.expires_at) return false;
-    end_pull(transfer);
-    return true;
-  });
+  for (Transfers* transfers : {&pushes_, &pulls_}) {
+    remove_from(*transfers, [&](const Transfer& transfer) {
+      if (now < transfer.expires_at) return false;
+      transfers == &pushes_ ? end_push(transfer) : end_pull(transfer);
+      return true;
+    });
+  }
   publish();
 }
 

@@ -8,8 +8,9 @@ namespace {
 
 /// Below this, the copies into a parcel and out of it cost less than a transfer of its own.
 constexpr std::size_t short_access = 16 << 10;
-/// Up to here they still do if the target is waiting in MPI.
-constexpr std::size_t longest_in_records = 16 << 20;
+/// The answers to a longer get would overrun a direct connection. So would a burst of gets that
+/// their owner can answer as reads, of which only a few are asked at once.
+constexpr std::size_t longest_answered = 1 << 20;
 
 int error_of(const Result<Completion>& outcome) {
   if (outcome) return MPI_SUCCESS;
@@ -40,12 +41,15 @@ char* Origin::issue(int target, Record record, Expectation expectation) {
 }
 
 /// A short access stays behind the records before it. A program that asks for a request means to
-/// compute meanwhile, and so probably does its target.
+/// compute meanwhile, and so probably does its target. One that waits in MPI is sent all that fits
+/// into the budget.
 bool Origin::prefers_records(Ledger& ledger, const PlainAccess& access) const {
   const std::size_t length = access.bytes.size();
   if (length < short_access && (!access.reads || ledger.has_records())) return true;
   const Outlet* ring = roster_.outlet_to(access.target);
-  if (length > longest_in_records || access.request != nullptr ||
+  const bool suits_read = access.reads && ring == nullptr && length >= short_access &&
+                          (length <= 4 * short_access || length > longest_answered);
+  if (length > budget || suits_read || access.request != nullptr ||
       (ring != nullptr && ring->is_stalled) || ledger.policy.take_transfer())
     return false;
   ledger.policy.note_record(Clock::now(), length);

@@ -13,7 +13,7 @@ class PostPatience {
  public:
   /// Where the kernel places the ranks, the neighbour may need the very core that waits for it.
   explicit PostPatience(Duration patience, wire::CoreLayout layout = wire::CoreLayout::unknown)
-      : may_prolong_(layout != wire::CoreLayout::unknown),
+      : may_prolong_(layout != wire::CoreLayout::unknown && patience > 0ns),
         patience_(patience),
         end_(start_ + patience) {}
 

@@ -5,6 +5,7 @@
 #include "rank/memory/page_check.hpp"
 #include "rank/session/post_patience.hpp"
 #include "rank/session/session.hpp"
+#include "rank/session/test_policy.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -80,8 +81,8 @@ inline bool Session::put_into_ring(Lock& held, const Intent& intent, wire::SendC
     core::PairSender& sender = reports_.pairs()->sender();
     if (!patience) patience.emplace(sender.patience(command.peer, route), waits_.layout());
     if (route == Route::behind) commands_.wake_agent(ipc::AgentState::batching);
-    // A receiver that looks and yet makes no room has too many messages that nobody wants.
-    if (!patience->lasts(route == Route::behind && sender.is_attentive(command.peer))) {
+    const bool has_time = route == Route::behind || !test_policy.overlaps();
+    if (!patience->lasts(has_time && sender.is_attentive(command.peer))) {
       found_memory_for([&] { sender.give_up(command.peer, route); });
       return false;
     }
@@ -116,11 +117,16 @@ inline RequestState& Session::begin_finished(const Intent& intent) {
 
 RequestState& Session::send(const Intent& intent, wire::SendCommand& command, ByteView data) {
   if (is_short(data) && !is_usable(data, Use::read)) return refuse(intent, unreadable_data);
+  // A neighbour that waits for this thread must not take its copies for compute.
+  if (!is_short(data) && !test_policy.overlaps())
+    channel_->note_test(Clock::now() +
+                        std::min(data.size(), core::PairSender::longest_offer) * 1ns);
   Lock held(lock_);
   if (put_into_ring(held, intent, command, data)) {
     ++handle_count_;
     RequestState& request = begin_finished(intent);
-    fill_in(request.completion, reports_.pairs()->sender().report_of(command), intent.peer);
+    const Incarnation receiver = reports_.pairs()->sender().incarnation_of(command.peer);
+    fill_in(request.completion, wire::success_of(command, receiver), intent.peer);
     return request;
   }
   if (const Prospect prospect = prospect_of_offer(intent, command); prospect != Prospect::none) {

@@ -66,7 +66,7 @@ std::optional<wire::CompletionReport> Pairs::send(const wire::SendCommand& comma
   if (sender.is_itself(command.peer) && command.protocol == Protocol::automatic &&
       operation.content.size() > wire::inline_limit && !operation.unmapped &&
       rings().receiver().take_own(command, operation.content)) {
-    return sender.report_of(command);
+    return wire::success_of(command, sender.incarnation_of(command.peer));
   }
   // A bad buffer may show only at its end.
   const auto copy = [&](std::byte* target, ByteView source) {
@@ -79,7 +79,7 @@ std::optional<wire::CompletionReport> Pairs::send(const wire::SendCommand& comma
   if (route > core::PairSender::Route::agent) sender.give_up(command.peer, route);
   if (route != core::PairSender::Route::ring) return offer(command, operation, copy);
   world_.timeline.trace("{} is in its pair's ring", operation);
-  return sender.report_of(command);
+  return wire::success_of(command, sender.incarnation_of(command.peer));
 }
 
 bool Pairs::read(const wire::AccessCommand& command, const Operation& operation) {
