@@ -64,7 +64,9 @@ void RingTransfers::advance(Instant now) {
   for (Transfers* transfers : {&pushes_, &pulls_}) {
     for (Transfer& transfer : *transfers) {
       if (!transfer.begun_at) transfer.begun_at = now;
-      if (std::exchange(transfer.has_moved, false)) {
+      // A partner that is in the library has other bytes to move first.
+      if (std::exchange(transfer.has_moved, false) ||
+          (now >= transfer.expires_at && sender_.is_attentive(transfer.peer))) {
         transfer.expires_at =
             std::min(now + patience, *transfer.begun_at + transfer.earned + greatest_lag);
       }

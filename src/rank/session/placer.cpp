@@ -63,8 +63,11 @@ bool Placer::place_chunk(std::uint64_t address, ByteView bytes) const {
 
 bool Placer::can_fill(wire::Extent buffer) {
   const ByteView bytes{reinterpret_cast<const std::byte*>(buffer.address), buffer.length};
-  return caller_ == Caller::application && !has_work() &&
-         (bytes.empty() || (!may_be_slow(buffer) && is_mapped(memory_map_, bytes, Use::write)));
+  const bool can =
+      caller_ == Caller::application && !has_work() &&
+      (bytes.empty() || (!may_be_slow(buffer) && is_mapped(memory_map_, bytes, Use::write)));
+  promised_ = can ? buffer.address : 0;
+  return can;
 }
 
 /// Without memory to keep the payload in, any thread copies it at once.
@@ -87,7 +90,8 @@ Placer::Copy Placer::queue(const wire::CompletionReport& report, ByteView payloa
 /// Whether the copy is left pending. If that `is_final` for its message, a bad buffer must show
 /// now. A copy into one fails without waiting for a page that has lost its rights.
 bool Placer::may_wait(wire::Extent buffer, bool is_final) {
-  if (caller_ == Caller::application && !may_be_slow(buffer)) return false;
+  const bool is_promised = buffer.address == std::exchange(promised_, 0);
+  if (caller_ == Caller::application && (is_promised || !may_be_slow(buffer))) return false;
   if (!is_final) return true;
   // A no may be about the holes between the blocks, and reading the map's text would take too long.
   if (wire::is_packed(buffer.address)) {

@@ -212,7 +212,7 @@ bool ReportReader::send_directly(wire::SendCommand& command, ByteView payload,
 bool ReportReader::ask_owner(const wire::AccessCommand& command,
                              std::optional<Instant> end_of_last_burst) {
   return post_directly(end_of_last_burst, [&](Instant /*now*/) {
-    return direct_->is_worth_asking_owner() && (pairs_->read(command) || direct_->read(command));
+    return direct_->is_in_hurry() && (pairs_->read(command) || direct_->read(command));
   });
 }
 
