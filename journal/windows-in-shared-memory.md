@@ -24,7 +24,7 @@ The sequences are written for x86-64. Other processors, a C library that registe
 | 64 KB | 1,520 to 2,580 | 1,470 to 2,480 |
 | 4 MB | 117,000 to 342,000 | 113,000 to 123,000 |
 
-Hence single words up to 64 B, and a loop of vectors beyond 512 KB. That loop may repeat up to 64 B after an interruption, within its own call.
+Hence single words up to 64 B. A loop of vectors took over beyond 512 KB, until [it lost on a later processor](the-sweep-from-its-worst-rows.md#windows).
 
 ## Accumulates
 

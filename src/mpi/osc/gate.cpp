@@ -38,10 +38,8 @@ namespace {
 
 using Flag = std::atomic<bool>;
 
-/// The string instruction is slow to start, and slow again once a copy outgrows the nearer caches.
+/// The string instruction is slow to start.
 constexpr std::size_t shortest_string = 64;
-constexpr std::size_t longest_string = 512 << 10;
-constexpr std::size_t line_length = 64;
 /// A thread that a debugger runs step by step is interrupted in every try.
 constexpr unsigned most_tries = 16;
 
@@ -75,28 +73,6 @@ bool copy_string(const Flag& gate, char* to, const char* from, std::size_t lengt
                : "cc", "memory");
   return passed != 0;
 }
-
-bool copy_lines(const Flag& gate, char* to, const char* from, std::size_t length) {
-  std::uintptr_t passed = 0;
-  unsigned tries = most_tries;
-  std::size_t at = 0;
-  asm volatile(ORRERY_THROUGH_GATE("jmp 6f\n"
-                                   "5: movups (%[from], %[at]), %%xmm0\n"
-                                   "movups 16(%[from], %[at]), %%xmm1\n"
-                                   "movups 32(%[from], %[at]), %%xmm2\n"
-                                   "movups 48(%[from], %[at]), %%xmm3\n"
-                                   "movups %%xmm0, (%[to], %[at])\n"
-                                   "movups %%xmm1, 16(%[to], %[at])\n"
-                                   "movups %%xmm2, 32(%[to], %[at])\n"
-                                   "movups %%xmm3, 48(%[to], %[at])\n"
-                                   "add $64, %[at]\n"
-                                   "6: cmp %[length], %[at]\n"
-                                   "jb 5b")
-               : [at] "+&r"(at), ORRERY_GATE_OUTPUTS
-               : [to] "r"(to), [from] "r"(from), [length] "r"(length), ORRERY_GATE_INPUTS(gate)
-               : "cc", "memory", "xmm0", "xmm1", "xmm2", "xmm3");
-  return passed != 0;
-}
 // NOLINTEND(readability-non-const-parameter)
 
 }  // namespace
@@ -111,9 +87,8 @@ bool Gate::copy(char* to, const char* from, std::size_t length) const {
   if (length <= shortest_string && length % sizeof(std::uint32_t) == 0)
     return copy_words<std::uint32_t>(is_open_, to, from, length);
   for (std::size_t at = 0; at < length; at += longest_stretch) {
-    const std::size_t part = std::min(longest_stretch, length - at);
-    const bool by_lines = length > longest_string && part % line_length == 0;
-    if (!(by_lines ? copy_lines : copy_string)(is_open_, to + at, from + at, part)) return false;
+    if (!copy_string(is_open_, to + at, from + at, std::min(longest_stretch, length - at)))
+      return false;
   }
   return true;
 }
