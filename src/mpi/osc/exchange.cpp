@@ -210,14 +210,8 @@ std::optional<Region> Exchange::expose(Bytes memory) const {
   return region ? std::optional(std::move(*region)) : std::nullopt;
 }
 
-Request Exchange::read(Remote source, Bytes buffer) const {
-  Request request = group_.read(source, buffer);
-  request.announce(transfer_cookie);
-  return request;
-}
-
-Request Exchange::write(Remote target, ConstBytes data) const {
-  Request request = group_.write(target, data);
+Request Exchange::transfer(Remote remote, Bytes bytes, bool reads) const {
+  Request request = reads ? group_.read(remote, bytes) : group_.write(remote, bytes);
   request.announce(transfer_cookie);
   return request;
 }

@@ -92,8 +92,7 @@ class Exchange {
   /// Nothing if the pin budget has no room. Nothing either if the exchange is patient, since a
   /// write can't be made again after a cut.
   [[nodiscard]] std::optional<Region> expose(Bytes memory) const;
-  Request read(Remote source, Bytes buffer) const;
-  Request write(Remote target, ConstBytes data) const;
+  Request transfer(Remote remote, Bytes bytes, bool reads) const;
 
  private:
   /// The cookie of a berth is its index.

@@ -70,9 +70,8 @@ bool Origin::try_to_transfer(const PlainAccess& access) {
 Origin::Transfer Origin::begin_transfer(const Ledger& ledger, const PlainAccess& access) const {
   const Member& target = roster_[access.target];
   const Remote remote{target.peer, target.key.value_or(Key{}), access.offset};
-  const Exchange& exchange = roster_.exchange();
-  return {access.reads ? exchange.read(remote, access.bytes) : exchange.write(remote, access.bytes),
-          access, ledger.keys_taken};
+  return {roster_.exchange().transfer(remote, access.bytes, access.reads), access,
+          ledger.keys_taken};
 }
 
 bool Origin::settle_transfers() {

@@ -66,7 +66,7 @@ bool Placer::can_fill(wire::Extent buffer) {
   const bool can =
       caller_ == Caller::application && !has_work() &&
       (bytes.empty() || (!may_be_slow(buffer) && is_mapped(memory_map_, bytes, Use::write)));
-  promised_ = can ? buffer.address : 0;
+  if (can) resident_ = buffer;
   return can;
 }
 
@@ -90,8 +90,11 @@ Placer::Copy Placer::queue(const wire::CompletionReport& report, ByteView payloa
 /// Whether the copy is left pending. If that `is_final` for its message, a bad buffer must show
 /// now. A copy into one fails without waiting for a page that has lost its rights.
 bool Placer::may_wait(wire::Extent buffer, bool is_final) {
-  const bool is_promised = buffer.address == std::exchange(promised_, 0);
-  if (caller_ == Caller::application && (is_promised || !may_be_slow(buffer))) return false;
+  if (caller_ == Caller::application) {
+    const wire::Extent promised = std::exchange(resident_, {});  // By `can_fill`.
+    if (promised.holds(buffer.address - promised.address, buffer.length) || !may_be_slow(buffer))
+      return false;
+  }
   if (!is_final) return true;
   // A no may be about the holes between the blocks, and reading the map's text would take too long.
   if (wire::is_packed(buffer.address)) {

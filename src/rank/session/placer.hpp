@@ -47,7 +47,6 @@ class Placer {
   void set_caller(Caller caller) {
     caller_ = caller;
     resident_ = {};
-    promised_ = 0;
   }
   [[nodiscard]] Caller caller() const { return caller_; }
 
@@ -102,8 +101,7 @@ class Placer {
 
   ReportSink& sink_;
   const ipc::MemoryMap& memory_map_;
-  wire::Extent resident_;       ///< Pages that the present caller has found to be so.
-  std::uint64_t promised_ = 0;  ///< The buffer that `can_fill` has just accepted.
+  wire::Extent resident_;  ///< Pages that the present caller has found to be so.
   Caller caller_ = Caller::application;
   bool has_unjudged_ = false;
   bool places_in_vain_ = false;
