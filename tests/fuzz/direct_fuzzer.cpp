@@ -14,7 +14,7 @@ constexpr wire::PeerId peer{{1}, {0}};
 constexpr std::uint32_t capacity = 8 * kibibyte;
 constexpr wire::Extent region{mebibyte, 16 * kibibyte};
 constexpr std::size_t read_bytes = 8;
-const std::vector<std::byte> zeroes(wire::direct_payload_limit + 64);
+const std::vector<std::byte> zeroes(wire::direct_payload_limit + 1);
 
 /// What is sent in place 1 comes in at place 0, which is the endpoint's.
 struct Sockets final : core::DirectSockets {
@@ -122,7 +122,7 @@ struct Rank final : core::MatcherHost, core::PairHost, core::DirectHost {
 };
 
 ByteView some_payload(Input& input) {
-  return ByteView{zeroes}.first(input.one_in(32) ? zeroes.size() - input.below(128)
+  return ByteView{zeroes}.first(input.one_in(32) ? wire::direct_payload_limit - input.below(64)
                                                  : 4 * input.below(256));
 }
 

@@ -21,8 +21,8 @@ class Backoff {
     setbacks_ = std::min(setbacks_ + 1, most_setbacks);
     pause_ = (1U << setbacks_) - 2;
   }
-  void note_success() { setbacks_ -= std::min(setbacks_, 1U); }
-  [[nodiscard]] bool is_pausing() const { return pause_ > 0; }
+  void note_success() { setbacks_ -= has_setbacks() ? 1 : 0; }
+  [[nodiscard]] bool has_setbacks() const { return setbacks_ > 0; }
 
  private:
   static constexpr std::uint32_t most_setbacks = 8;

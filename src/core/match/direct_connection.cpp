@@ -44,11 +44,9 @@ DirectConnection::DirectConnection(Parts parts, wire::DirectMarks& marks,
 
 bool DirectConnection::try_to_send(const wire::SendCommand& command, ByteView payload,
                                    DirectPolicy::Place place) {
-  if (!backoff_.may_try() || (needs_receive(command) && !synchronous_backoff_.may_try()))
+  if (!backoff_.may_try() || (command.synchronous != 0 && !synchronous_backoff_.may_try()))
     return false;
-  if (payload.size() != command.buffer.length || !was_last_counted_ || has_repeats() ||
-      kept_.size() == most_kept)
-    return false;
+  if (!was_last_counted_ || has_repeats() || kept_.size() == most_kept) return false;
   DirectPolicy& policy = parts_.policy;
   // The thread that takes a collective's step may be one that never waits.
   const bool may_hold = policy.may_hold() && command.context.value < wire::private_contexts;
@@ -90,7 +88,7 @@ void DirectConnection::write_held() {
     add({.count = command.direct.count,
          .wants_answer = command.buffered == 0 || index + 1 == most_kept / 2 ||
                          kept_bytes_ > lazy_bytes || parts_.policy.is_window_half_full(),
-         .kind = needs_receive(command) ? DirectKind::synchronous : DirectKind::message,
+         .kind = command.synchronous != 0 ? DirectKind::synchronous : DirectKind::message,
          .context = command.context,
          .tag = command.tag,
          .immediate = command.immediate},
@@ -201,7 +199,7 @@ void DirectConnection::take_answer(const wire::DirectRecord& record) {
   if (count > 0 && marks_.confirmed.try_to_raise(confirmed_, kept_[count - 1].direct.count)) {
     confirmed_ = kept_[count - 1].direct.count;
     for (const wire::SendCommand& command : std::span{kept_}.first(count)) {
-      if (needs_receive(command)) synchronous_backoff_.note_success();
+      if (command.synchronous != 0) synchronous_backoff_.note_success();
       parts_.host.complete(wire::success_of(command, opened_.incarnation));
     }
     successes_ += count;
@@ -216,11 +214,8 @@ bool DirectConnection::take_message(const DirectStream::Incoming& incoming, Inst
   const std::optional<Instant> unmatched_since = std::exchange(unmatched_since_, std::nullopt);
   if (record.count > taken_ + 1) return false;
   if (record.count == taken_ + 1) {
-    const bool is_for_receive = record.kind == DirectKind::synchronous;
-    const bool needs_room = !is_for_receive || payload.size() <= wire::direct_payload_limit;
-    if (!parts_.receiver.would_take(record.context, needs_room ? payload.size() : 0))
-      return decline(record.count);
-    if (is_for_receive &&
+    if (!parts_.receiver.would_take(record.context, payload.size())) return decline(record.count);
+    if (record.kind == DirectKind::synchronous &&
         !parts_.receiver.has_taker(record.context, peer(), record.tag, payload.size())) {
       const Instant since = unmatched_since.value_or(now);
       if (declined_ == record.count || now - since > patience_for_receive)
@@ -273,7 +268,7 @@ bool DirectConnection::decline(std::uint32_t count) {
 }
 
 void DirectConnection::give_up_waiting() {
-  (needs_receive(kept_.front()) ? synchronous_backoff_ : backoff_).note_setback();
+  (kept_.front().synchronous != 0 ? synchronous_backoff_ : backoff_).note_setback();
   repeat();
 }
 

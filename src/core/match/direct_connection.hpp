@@ -40,14 +40,10 @@ class DirectConnection {
   [[nodiscard]] bool is_busy() const {
     return is_awaited_ || has_unwritten() || !stream_.takes_record() || unmatched_since_;
   }
-  [[nodiscard]] bool shuns_receives() const { return synchronous_backoff_.is_pausing(); }
   [[nodiscard]] bool owes_answer() const { return owes_answer_; }
 
   [[nodiscard]] bool has_unwritten() const { return !unwritten_.empty() || stream_.has_unsent(); }
 
-  static bool needs_receive(const wire::SendCommand& command) {
-    return command.synchronous != 0 || command.buffer.length > wire::direct_payload_limit;
-  }
   /// For a message that suits the connection. False if the caller has to submit the command.
   bool try_to_send(const wire::SendCommand& command, ByteView payload, DirectPolicy::Place place);
   /// The same for a read.

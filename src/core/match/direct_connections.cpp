@@ -16,9 +16,9 @@ void put(DirectPlaces& places, std::size_t place, bool is_in) {
 
 /// The receivers of a collective's synchronous messages probe for them.
 bool suits(const wire::SendCommand& command) {
-  return (!DirectConnection::needs_receive(command) ||
-          command.context.value < wire::private_contexts) &&
-         command.protocol == Protocol::automatic;
+  return (command.synchronous == 0 || command.context.value < wire::private_contexts) &&
+         command.protocol == Protocol::automatic &&
+         command.buffer.length <= wire::direct_payload_limit;
 }
 
 }  // namespace
@@ -38,12 +38,12 @@ bool DirectConnections::send_to_other_machine(wire::SendCommand& command, ByteVi
   const std::uint64_t length = command.buffer.length;
   const DirectPolicy::Place place_in_burst = policy_.count_send(command.peer, length, now);
   const bool is_short_burst = place_in_burst != DirectPolicy::Place::too_late;
-  const bool is_suited = is_short_burst && suits(command) &&
-                         length <= policy_.longest_message(command.buffered == 0) &&
-                         !policy_.prefers_agent(length, command.buffered == 0);
+  const bool is_suited =
+      is_short_burst && suits(command) && !policy_.prefers_agent(length, command.buffered == 0);
   if (const auto place = place_of(command.peer)) {
     DirectConnection& connection = *connections_[*place];
-    const bool is_sent = is_suited && connection.try_to_send(command, payload, place_in_burst);
+    const bool is_sent = is_suited && payload.size() == length &&
+                         connection.try_to_send(command, payload, place_in_burst);
     is_sent ? note_use() : connection.send_through_agent(command, is_short_burst);
     if (connection.is_spent()) note_use();
     review(*place);

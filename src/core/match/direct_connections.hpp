@@ -27,15 +27,9 @@ class DirectConnections {
   bool send(wire::SendCommand& command, ByteView payload, Instant now) {
     return command.peer.machine != self_.machine && send_to_other_machine(command, payload, now);
   }
-  [[nodiscard]] bool is_in_hurry() const { return policy_.is_in_hurry(); }
   /// For a read that suits ShortReads. False if the caller has to submit the command.
   bool read(const wire::AccessCommand& command);
-  /// Whether such a message has a connection, and so is worth the copy that it needs there.
-  [[nodiscard]] bool may_take(wire::PeerId peer, std::size_t length, bool is_awaited) const {
-    const auto place = place_of(peer);
-    return place &&
-           length <= policy_.longest_message(is_awaited && !connections_[*place]->shuns_receives());
-  }
+  [[nodiscard]] bool is_connected_to(wire::PeerId peer) const { return place_of(peer).has_value(); }
   /// If `has_unwritten` holds after a send, the host calls `write_held` before the next wait.
   [[nodiscard]] bool has_unwritten() const { return unwritten_ != 0; }
   void write_held();

@@ -31,7 +31,6 @@ class DirectPolicy {
   /// A thread has had nothing else to do from that time on. It is the latest time if the thread has
   /// gone on computing.
   void end_burst(Instant at) {
-    is_in_hurry_ = at != Instant::max();
     if (burst_.could_hold_since) {
       // The test has written what was held, but the agent would have cost that thread less.
       const Duration delay =
@@ -40,13 +39,6 @@ class DirectPolicy {
       balance_ = std::clamp(balance_, -longest_hold, most_credit);
     }
     burst_ = {.number = burst_.number + 1};
-  }
-  /// Whether the poster is likely to wait, and to be quicker than the agents even with reads and
-  /// long messages.
-  [[nodiscard]] bool is_in_hurry() const { return is_in_hurry_ && !has_polling_agent_; }
-  /// A sender that doesn't wait for its message can't wait for the receive either.
-  [[nodiscard]] std::size_t longest_message(bool is_awaited = true) const {
-    return is_awaited && is_in_hurry() ? DirectStream::longest_payload : wire::direct_payload_limit;
   }
   /// Whether a message may stay unwritten until the burst ends.
   [[nodiscard]] bool may_hold() const { return balance_ > Duration{}; }
@@ -68,7 +60,7 @@ class DirectPolicy {
       if (!burst_.could_hold_since) burst_.could_hold_since = now;
       // A second short message needs a write too. A long one might else be left to the agent.
       if (pair.sends_in_burst > 2) burst_.gain += write_time;
-      if (!is_short && length <= longest_message())
+      if (!is_short && length <= wire::direct_payload_limit)
         burst_.gain += static_cast<Duration::rep>(length) * agents_time_per_byte;
     }
     const bool is_own_write = is_short && !(is_later && may_hold());
@@ -157,7 +149,7 @@ class DirectPolicy {
   static constexpr std::uint32_t most_doublings = 8;
   static constexpr std::uint64_t least_window_bytes = 4 * kibibyte;
   static constexpr std::uint64_t first_window_bytes = 64 * kibibyte;
-  static constexpr std::uint64_t most_window_bytes = 2 * DirectStream::longest_payload;
+  static constexpr std::uint64_t most_window_bytes = 2 * mebibyte;
 
   struct Pair {
     std::uint32_t burst = 0;
@@ -188,7 +180,6 @@ class DirectPolicy {
   std::uint64_t window_bytes_ = first_window_bytes;
   std::uint64_t in_flight_bytes_ = 0;
   std::uint64_t exchanged_bytes_ = 0;
-  bool is_in_hurry_ = false;
   bool was_ever_late_ = false;
   bool has_polling_agent_ = false;
   bool has_sent_since_lateness_ = false;

@@ -41,8 +41,8 @@ std::optional<DirectStream::Incoming> DirectStream::front() {
   wire::DirectRecord record;
   if (front_ || !fill_to(sizeof(record))) return front_;
   std::memcpy(&record, &(*incoming_)[read_start_], sizeof(record));
-  is_broken_ |=
-      record.checksum != checksum_of(record, incoming_seed_) || record.length > longest_payload;
+  is_broken_ |= record.checksum != checksum_of(record, incoming_seed_) ||
+                record.length > wire::direct_payload_limit;
   if (!fill_to(sizeof(record) + record.length)) return std::nullopt;
   const ByteView payload =
       ByteView{*incoming_}.subspan(read_start_ + sizeof(record), record.length);

@@ -13,8 +13,6 @@ class DirectStream {
  public:
   /// Copying a longer payload would take longer than a write of its own.
   static constexpr std::size_t longest_gathered = 16 * kibibyte;
-  /// For a message that only a waiting receive may take, and that no budget has to hold.
-  static constexpr std::size_t longest_payload = 2 * mebibyte;
 
   /// The payload lasts until `pop`.
   struct Incoming {
@@ -56,7 +54,7 @@ class DirectStream {
   }
 
  private:
-  static constexpr std::size_t longest = sizeof(wire::DirectRecord) + longest_payload;
+  static constexpr std::size_t longest = sizeof(wire::DirectRecord) + wire::direct_payload_limit;
   static constexpr std::size_t most_gathered = 64 * kibibyte;
   using Buffer = std::array<std::byte, longest>;
 

@@ -8,9 +8,11 @@ namespace {
 
 /// Below this, the copies into a parcel and out of it cost less than a transfer of its own.
 constexpr std::size_t short_access = 16 << 10;
-/// The answers to a longer get would overrun a direct connection. So would a burst of gets that
-/// their owner can answer as reads, of which only a few are asked at once.
-constexpr std::size_t longest_answered = 1 << 20;
+/// Up to here they still do if the target is waiting in MPI. Through a ring, all that fits into the
+/// budget does.
+constexpr std::size_t longest_in_records = 512 << 10;
+/// Its owner answers such a read, and is asked for no more at once than a direct connection takes.
+constexpr std::size_t longest_short_read = 64 << 10;
 
 int error_of(const Result<Completion>& outcome) {
   if (outcome) return MPI_SUCCESS;
@@ -41,15 +43,14 @@ char* Origin::issue(int target, Record record, Expectation expectation) {
 }
 
 /// A short access stays behind the records before it. A program that asks for a request means to
-/// compute meanwhile, and so probably does its target. One that waits in MPI is sent all that fits
-/// into the budget.
+/// compute meanwhile, and so probably does its target.
 bool Origin::prefers_records(Ledger& ledger, const PlainAccess& access) const {
   const std::size_t length = access.bytes.size();
   if (length < short_access && (!access.reads || ledger.has_records())) return true;
   const Outlet* ring = roster_.outlet_to(access.target);
-  const bool suits_read = access.reads && ring == nullptr && length >= short_access &&
-                          (length <= 4 * short_access || length > longest_answered);
-  if (length > budget || suits_read || access.request != nullptr ||
+  if (ring == nullptr && access.reads && length >= short_access && length <= longest_short_read)
+    return false;
+  if (length > (ring != nullptr ? budget : longest_in_records) || access.request != nullptr ||
       (ring != nullptr && ring->is_stalled) || ledger.policy.take_transfer())
     return false;
   ledger.policy.note_record(Clock::now(), length);

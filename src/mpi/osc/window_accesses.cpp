@@ -115,9 +115,6 @@ int Window::access(const Access& access) {
   }
   // If a ring stalls, the rest can be a transfer, unless one request would have to cover both.
   for (bool may_transfer = true;; may_transfer = access.request == nullptr) {
-    // The target may be putting as much, and a direct connection declines what nobody takes.
-    if (neighbour == nullptr && origin_.has_records(rank) && access.operand.length() > 16 << 10)
-      service_.step(held);
     const Outlet* ring = await_room(held, rank);
     may_transfer &= !transfer->has_begun() || (ring != nullptr && ring->is_stalled);
     if (may_transfer && !needs_records() && transfer->try_directly(origin_)) {

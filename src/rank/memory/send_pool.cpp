@@ -6,7 +6,7 @@
 
 #include "base/invariant.hpp"
 #include "wire/commands.hpp"
-#include "wire/frames.hpp"
+#include "wire/direct_protocol.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -41,7 +41,8 @@ SendPool::SendPool(Descriptor file, Mapping mapping)
 }
 
 bool SendPool::wants(std::size_t length, Protocol wish, bool may_go_directly) const {
-  if (length == 0 || (length > wire::payload_limit && !may_go_directly)) return false;
+  if (length == 0 || length > (may_go_directly ? wire::direct_payload_limit : wire::payload_limit))
+    return false;
   if (wish != Protocol::automatic) return wish == Protocol::eager && length <= wire::payload_limit;
   if (length <= wire::inline_limit) return true;
   return used_chunks_ * chunk_bytes - neighbours_bytes_ <

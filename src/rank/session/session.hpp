@@ -379,7 +379,7 @@ class Session final : ReportSink, TaskSink {
                                            const wire::SendCommand& command, wire::PairRecord kind,
                                            ByteView payload);
 
-  [[nodiscard]] bool may_go_directly(const Intent& intent, std::size_t length) const;
+  [[nodiscard]] bool may_go_directly(const Intent& intent) const;
 
   void take_ending(wire::RequestId id, const Task::Ending& ending) override;
   void note_disturbance();

@@ -147,8 +147,11 @@ RequestState& Session::send(const Intent& intent, wire::SendCommand& command, By
   give_back(copy);
   // A collective's buffers stay mapped, so a step that is waited for needs no copy.
   Intent in_place = intent;
-  in_place.is_resident = intent.fingerprint != nullptr && !intent.may_go_on_alone &&
-                         may_go_directly(intent, data.size());
+  in_place.is_resident =
+      intent.fingerprint != nullptr && !intent.may_go_on_alone && !is_short(data) &&
+      data.size() <= wire::direct_payload_limit && reports_.direct() != nullptr &&
+      is_current(*intent.members) &&
+      reports_.direct()->is_connected_to(intent.members->table.peer_of(intent.peer));
   held.unlock();
   if (!in_place.is_resident || !is_usable(data, Use::read))
     return post_bytes(intent, command, data, command.protocol);
@@ -212,17 +215,16 @@ Refusal Session::admit_copy(const Intent& intent, std::size_t length) {
   return copy_budget_.admits(peer, length) ? Refusal{} : over_budget;
 }
 
-bool Session::may_go_directly(const Intent& intent, std::size_t length) const {
-  return length > wire::inline_limit && intent.operation != Operation::write &&
-         reports_.direct() != nullptr && is_current(*intent.members) &&
-         reports_.direct()->may_take(intent.members->table.peer_of(intent.peer), length,
-                                     !intent.buffered && intent.fingerprint == nullptr);
+bool Session::may_go_directly(const Intent& intent) const {
+  return intent.operation != Operation::write && reports_.direct() != nullptr &&
+         is_current(*intent.members) &&
+         reports_.direct()->is_connected_to(intent.members->table.peer_of(intent.peer));
 }
 
 /// A caller that only ever sends must still get its copies back, so this takes in reports before
 /// it uses more memory.
 ByteSpan Session::take_from_pool(const Intent& intent, std::size_t length, Protocol wish) {
-  const bool is_direct = may_go_directly(intent, length);
+  const bool is_direct = length > wire::inline_limit && may_go_directly(intent);
   if (!send_pool_.wants(length, wish == Protocol::automatic ? protocol_ : wish, is_direct))
     return {};
   ByteSpan copy = send_pool_.take(length);

@@ -71,36 +71,6 @@ TEST_F(DirectConnections, ASynchronousSendWaitsForItsReceiveAndHoldsNothingUp) {
   }
 }
 
-/// The window has to grow first, and only a send that is awaited may take this way.
-TEST_F(DirectConnections, ALongMessageGoesOnlyIntoAWaitingReceiveAndHoldsNothingUp) {
-  const auto send = [&]() -> const Operation& {
-    return sender.send(receiver.id(), {.length = mebibyte, .tag = {1}, .pooled = true});
-  };
-  const auto receive = [&]() -> const Operation& {
-    return receiver.receive(sender.id(), {.length = mebibyte, .tag = {1}});
-  };
-  const std::uint64_t before = sent_directly(sender);
-  for (int round = 0; round < 80; ++round) {
-    const Operation& early = receive();
-    ASSERT_EQ(world.outcome(send()), Cause::none);
-    ASSERT_EQ(world.outcome(early), Cause::none);
-  }
-  EXPECT_GT(sent_directly(sender), before);
-  bool has_gone_directly = false;
-  for (int round = 0; round < 20 && !has_gone_directly; ++round) {
-    const Operation& unexpected = send();
-    has_gone_directly = unexpected.has_gone_directly;
-    sender.send(receiver.id(), {.tag = {2}});
-    const Operation& later = receiver.receive(sender.id(), {.tag = {2}});
-    world.run_for(45ms);
-    EXPECT_TRUE(later.succeeded());
-    EXPECT_FALSE(unexpected.outcome);
-    EXPECT_EQ(world.outcome(receive()), Cause::none);
-    EXPECT_EQ(world.outcome(unexpected), Cause::none);
-  }
-  EXPECT_TRUE(has_gone_directly);
-}
-
 TEST_F(DirectConnections, AReadIsAnsweredByItsOwnerOrElseByTheAgents) {
   const Operation& exposure = receiver.expose(page_bytes, Access::read);
   ASSERT_EQ(world.outcome(exposure), Cause::none);

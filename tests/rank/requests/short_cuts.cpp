@@ -31,7 +31,7 @@ constexpr std::array short_cuts{
     ShortCut{"synchronous burst", Call::send_synchronous, 20},
     ShortCut{"long synchronous message", Call::send_synchronous, 1, 100 * kibibyte},
     ShortCut{"long message", Call::send, 1, 300 * kibibyte},
-    ShortCut{"message that needs its receive", Call::send, 1, 700 * kibibyte},
+    ShortCut{"message in chunks", Call::send, 1, 700 * kibibyte},
     ShortCut{"held burst", Call::send, 40},
     ShortCut{"burst past the window", Call::send, 8, 40 * kibibyte},
     ShortCut{"message to itself", Call::send, 4, kibibyte, true},

@@ -158,8 +158,6 @@ Library::Copy Library::copy_out(const wire::CompletionReport& report, ByteView p
   } else if (is_in_background_ && world_.rank_delay > 0ns && world_.random().one_in(4)) {
     time = world_.random().up_to(waking_time);
   }
-  // So long a message is taken only once its buffer has been found to be in memory.
-  if (payload.size() > wire::direct_payload_limit) time.reset();
   // The library looks at the buffer of a short message before it puts the copy off.
   const Memory::Block* block = process_.memory.find({report.address, length}).block;
   if (!time || (payload.size() <= wire::inline_limit && block != nullptr && block->unmapped))

@@ -473,12 +473,12 @@ wire::Extent Process::lend_source(Operation& operation, std::uint64_t length, st
   do {
     operation.content = stretch_of_tape(world_.random(), length);
   } while (has_a_twin());
-  return operation.buffer = memory.add({.length = length,
-                                        .source = operation.content,
-                                        .unmapped = operation.unmapped,
-                                        .pooled = pooled && !operation.unmapped &&
-                                                  length <= core::DirectStream::longest_payload},
-                                       address);
+  return operation.buffer = memory.add(
+             {.length = length,
+              .source = operation.content,
+              .unmapped = operation.unmapped,
+              .pooled = pooled && !operation.unmapped && length <= wire::direct_payload_limit},
+             address);
 }
 
 wire::Extent Process::lend_target(std::uint64_t length, std::uint64_t address, bool unmapped) {
