@@ -30,7 +30,7 @@ With a rank on every core, each read needed one or two agents, and so a loan of 
 ## What failed
 
 - The first version had a class for each direct connection, with its own time-outs. One class for both ways, which shares the watch over chunks, was shorter.
-- **Reads first avoided any thread that had lately computed for long.** That took in every benchmark, since each fills its buffers first. Now the end of the last burst decides, and a stretch counts only if it follows a test.
+- **Reads first avoided any thread that had lately computed for long.** That took in every benchmark, since each fills its buffers first. Now a stretch counts only if it follows a test. For a while the end of the last burst decided instead, which let the first reads of each Larkspur step through.
 - **Through MPI the first version gained little, and sometimes lost.** A rank that had finished waited in an allreduce, at the messages' endpoint, while its regions were at the windows'. So a thread that waits now answers for all endpoints of its process.
 - Asking a neighbour that wasn't looking cost the short Larkspur step 0.2 ms, in time-outs. A neighbour is now asked only if its channel shows a thread that waits or tests.
 - **A first read of a neighbour ended the endpoint if the heap was dry,** since the record of a pair did not come from the reserve. The table of requests found that.
@@ -38,7 +38,16 @@ With a rank on every core, each read needed one or two agents, and so a loan of 
 
 ## Measurements
 
-These are of the version that shared the forecast. The native calls, in us for each read, as single runs on eight cores of a busy host:
+Eight reads of 256 B by `MPI_Rget`, with compute between the tests, in us for each batch. These are three alternating runs on a quiet 32-core EPYC virtual machine.
+
+| Layout, and us between tests | 8a1d6b61 | Owners answer | Open MPI, in those runs |
+|---|---|---|---|
+| 2x4, 5 | 218, 201, 202 | 131, 134, 115 | 212, 177, 262 |
+| 2x4, 20 | 236, 192, 199 | 141, 137, 128 | 234, 255, 241 |
+| 4x2, 5 | 163, 138, 134 | 111, 107, 118 | 164, 170, 163 |
+| 4x2, 20 | 160, 148, 145 | 136, 122, 117 | 238, 227, 234 |
+
+The rest is of the version that shared the forecast. The native calls, in us for each read, as single runs on eight cores of a busy host:
 
 | | 1x8, before | After | 2x4, before | After |
 |---|---|---|---|---|

@@ -1,0 +1,63 @@
+# The sweep, from its worst rows down
+
+**The problem.** Over a sweep of MPI's features, Orrery should take 0.8 of Open MPI's time by the geometric mean, and no case twice. **That is missed by far.** A few kinds of row were mended, and this page says what the others need.
+
+"Busy" figures are in us, on four cores of a busy EPYC virtual machine, as the best of two or three alternating runs. One build varied there by up to a factor of two.
+"Quiet" ones are from a 32-core machine of the same make, with three layouts side by side, and the best of three runs of each case.
+
+## Where it stands
+
+The later build had all the trials of this page but the wait for window. It also had the other changes of its day, such as MPI's requests without a common lock.
+
+| Quiet, 452 cases each | 1x8 | 2x4 | 4x2 |
+|---|---|---|---|
+| Over Open MPI's time, 8a1d6b61 | 1.25 | 1.19 | 1.41 |
+| The later build | 1.30 | 1.27 | 1.33 |
+| Cases over twice | 104, then 106 | 95, then 98 | 119, then 101 |
+| The cases of 8 B alone | 1.94, then 2.16 | 1.00, then 1.10 | 1.24, then 1.16 |
+
+So the mean has not moved. The full Larkspur step took 490 to 504 ms before, and 492 to 497 after. The short one took 14.6 to 14.9, and 14.9 to 15.1.
+In that build a thread that overlaps still asked owners for its first reads after a wait, and copied its first blocks for a direct connection. It now does neither.
+
+## What was kept
+
+| Change | Case, busy | Before | After | Open MPI |
+|---|---|---|---|---|
+| The last eight blocks of 64 KB to 2 MB for packed copies are kept. `free` gave them back to the kernel, so each message faulted its pages in again. | A vector of 900 KB, 1x4 | 2,469 | 491 | 457 |
+| | The same, 2x2 | 3,508 | 1,804 | 816 |
+| Records through a ring, up to the origin's budget | A put of 1 MB, 1x4 | 700 | 183 | 365 |
+| Between machines, a get of 16 to 64 KB is a read, which [its owner answers](reads-that-the-owner-answers.md). A burst of records' answers overran the connection. | 64 gets of 40 KB, each, 2x2 | 58 | 35 | 23 |
+| A long post counts as being in the library, and a full ring waits for a receiver that is | 300 KB to each of three ranks, 1x4 | 191 | 133 | 222 |
+| | 16 messages of 100 KB, each, 1x4 | 41 | 27 | 28 |
+
+On the quiet machine, at 1x8, the put went from 4.4 to 5.4 times Open MPI's time to 3.3, and the last two rows gained nothing.
+Two more changes were not timed by themselves. Chunks are not given up while the partner is in the library, and a buffer that an offer has just been judged by is not asked about again.
+
+### Windows
+
+A put of over 512 KB into shared memory used a loop of vectors, as `rep movsb` had been [up to three times slower](windows-in-shared-memory.md) at one alignment.
+On this processor the instruction was as quick or quicker in 15 of 16 trials of size and alignment: 10 us against 13 for 670 KB, and 2,056 to 3,355 against 3,022 to 3,538 for 40 MB. So the loop has gone. The older processor was not tried again.
+
+## What was taken out again
+
+| Trial | Result |
+|---|---|
+| **Direct messages of up to 2 MB,** which only a waiting receive may take, so that no budget has to hold them. It is the commit LONG. | Busy, 2x2: 1 MB one way took 324 against 743, and Open MPI 360. Over 28 cases of 670 KB to 2 MB the mean went from 1.94 to 1.51. Quiet, the rows of 1 to 3 MB went from 1.40 to 1.46 at 2x4, and from 1.80 to 1.67 at 4x2, as did all others. |
+| A long post reads its acknowledgements while the window is full. It is WINDOW. | 1.305 before and 1.311 after, over 37 cases. Streams leave their connection because the receiver declines, and not for want of window. |
+| Records of any length between machines, and a step between two long puts, so that both ends take what arrives | Busy, 64 puts of 40 KB took 33 against 54. Quiet, they gained nothing, and a put of a vector became about twice as slow, since each short record left by itself. |
+| Link-time optimization of the library | GCC 12 had not finished the link after 18 minutes of CPU. The functions marked `flatten` may be why. |
+
+The long direct messages are the most promising. Their gain has yet to be shown on a quiet machine, with cases that outlast the growth of the window.
+They also make each connection's buffers four times as long, no random simulation grows a window far enough to send one, and a conformance test counts on a send of 1 MB not being copied in its post.
+
+## What stands in the way
+
+| Kind | Over Open MPI, quiet | Cause |
+|---|---|---|
+| 8 B within a machine, in messages, probes, tests and the collectives made of them | 2 to 10 | Instructions. The profile is flat: no function but the spin has over 5%. A failed `MPI_Iprobe` makes a request and two tests, each of which reads the clock several times. |
+| Over 512 KB between machines | 1.4 to 4 | A traced slice of 128 KB took about 120 us of CPU: 35 to read the rank's memory, 40 to send, and 45 for the courier to receive. With a rank on every core, nothing hides that. |
+| A receiver that probes for synchronous sends | 4 to 21 | It declines every offer, so each message takes several turns of the agent. It needs [an offer that outlasts its post](synchronous-sends-between-machines.md#what-stands-in-the-way). |
+| Short collectives with a request and a root, and sparse ones | 4 to 12 | [They wait for all members](mpi-calls-that-are-still-slow.md#a-second-look-at-communicators-and-all-to-alls). |
+| An allreduce in each of 64 groups | 5 to 7 | Only 24 have a segment. |
+| `MPI_Win_flush_local` and `MPI_Win_lock_all` between machines | 4 to 9 | Both wait for an answer, which Open MPI leaves out. |
+| Bursts of 40 to 300 KB at 1x8, and puts of 300 KB between machines | 3 to 9 | Not found. On four cores most of them draw level with Open MPI. |
