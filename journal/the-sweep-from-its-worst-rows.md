@@ -42,8 +42,8 @@ On this processor the instruction was as quick or quicker in 15 of 16 trials of 
 
 | Trial | Result |
 |---|---|
-| **Direct messages of up to 2 MB,** which only a waiting receive may take, so that no budget has to hold them. It is the commit LONG. | Busy, 2x2: 1 MB one way took 324 against 743, and Open MPI 360. Over 28 cases of 670 KB to 2 MB the mean went from 1.94 to 1.51. Quiet, the rows of 1 to 3 MB went from 1.40 to 1.46 at 2x4, and from 1.80 to 1.67 at 4x2, as did all others. |
-| A long post reads its acknowledgements while the window is full. It is WINDOW. | 1.305 before and 1.311 after, over 37 cases. Streams leave their connection because the receiver declines, and not for want of window. |
+| **Direct messages of up to 2 MB,** which only a waiting receive may take, so that no budget has to hold them. It is in 2170bc1f. | Busy, 2x2: 1 MB one way took 324 against 743, and Open MPI 360. Over 28 cases of 670 KB to 2 MB the mean went from 1.94 to 1.51. Quiet, the rows of 1 to 3 MB went from 1.40 to 1.46 at 2x4, and from 1.80 to 1.67 at 4x2, as did all others. |
+| A long post reads its acknowledgements while the window is full. It is d1351167. | 1.305 before and 1.311 after, over 37 cases. Streams leave their connection because the receiver declines, and not for want of window. |
 | Records of any length between machines, and a step between two long puts, so that both ends take what arrives | Busy, 64 puts of 40 KB took 33 against 54. Quiet, they gained nothing, and a put of a vector became about twice as slow, since each short record left by itself. |
 | Link-time optimization of the library | GCC 12 had not finished the link after 18 minutes of CPU. The functions marked `flatten` may be why. |
 
