@@ -60,7 +60,8 @@ void copy_between_layouts(const Block& from, const Block& to) {
 std::array<std::atomic<char*>, 8> spare_blocks;
 
 std::span<std::atomic<char*>> places_for(std::size_t bytes) {
-  return std::span{spare_blocks}.first(bytes >= 64 << 10 && bytes <= 2 << 20 ? spare_blocks.size() : 0);
+  return std::span{spare_blocks}.first(bytes >= 64 << 10 && bytes <= 2 << 20 ? spare_blocks.size()
+                                                                             : 0);
 }
 
 }  // namespace
