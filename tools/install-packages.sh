@@ -18,23 +18,38 @@ list_installed() {
 }
 installed=$(list_installed)
 mapfile -t missing < <(comm -23 <(echo "$wanted") <(echo "$installed"))
-((${#missing[@]} > 0)) || exit 0
+
+# Installing an ssh server would open the machine to logins, so the tests' one is only unpacked.
+unpacked="$(dirname "$0")/../build/openssh-server"
+lacks_sshd() {
+  [[ -z $left_out && ! -x $unpacked/usr/sbin/sshd ]] && ! grep -qx openssh-server <<< "$installed"
+}
+((${#missing[@]} > 0)) || lacks_sshd || exit 0
 
 as_root=()
 ((EUID == 0)) || as_root=(sudo)
 
-# Debian starts a new service at once, and at every boot. The tests start their own Slurm and sshd, in
+# Debian starts a new service at once, and at every boot. The tests start their own Slurm, in
 # namespaces. A service that the machine had before is its owner's business.
 disable_new_services() {
   local service
-  for service in $(comm -13 <(echo "$installed") <(list_installed) | sed 's/^openssh-server$/ssh/' | grep -xE 'munge|slurmctld|slurmd|ssh'); do
+  for service in $(comm -13 <(echo "$installed") <(list_installed) | grep -xE 'munge|slurmctld|slurmd'); do
     "${as_root[@]}" invoke-rc.d "$service" stop || true
     "${as_root[@]}" update-rc.d "$service" disable || echo "$service is still started at boot." >&2
   done
 }
 trap disable_new_services EXIT
 
-echo "Installing ${missing[*]}"
 apt=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
 "${apt[@]}" update || echo "The package lists could not all be updated; trying with what there is." >&2
-"${apt[@]}" install --yes --no-install-recommends "${missing[@]}" < /dev/null
+if ((${#missing[@]} > 0)); then
+  echo "Installing ${missing[*]}"
+  "${apt[@]}" install --yes --no-install-recommends "${missing[@]}" < /dev/null
+fi
+if lacks_sshd; then
+  rm -rf "$unpacked"
+  mkdir -p "$unpacked"
+  cd "$unpacked"
+  apt-get -qq download openssh-server
+  dpkg-deb --extract openssh-server_*.deb .
+fi

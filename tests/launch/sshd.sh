@@ -6,11 +6,16 @@ set -euo pipefail
 folder=$1
 
 if (($# > 1)); then
+  sshd=$(realpath "$(dirname "$0")/../..")/build/openssh-server/usr/sbin/sshd
+  [[ -x $sshd ]] || sshd=/usr/sbin/sshd
+  # Only an installed server has brought its user.
   exec unshare --uts --mount sh -ec "hostname $2
     mount -t tmpfs tmpfs /dev/shm
     mount -t tmpfs tmpfs /run
     mkdir /run/sshd
-    exec /usr/sbin/sshd -D -f '$folder/sshd_config' -E '$folder/sshd.log'"
+    (grep -v ^sshd: /etc/passwd; echo sshd:x:65533:65534::/run/sshd:/usr/sbin/nologin) > /run/passwd
+    mount --bind /run/passwd /etc/passwd
+    exec '$sshd' -D -f '$folder/sshd_config' -E '$folder/sshd.log'"
 fi
 
 mkdir -p "$folder/home"
