@@ -7,6 +7,8 @@ namespace {
 constexpr Duration patience = 250us;
 /// It may have as much to read from this endpoint.
 constexpr Duration patience_per_byte = 4ns;
+/// A reader that computes takes only a few answers at each tick, though none of them is late.
+constexpr Duration longest_lap = 4ms;
 constexpr std::size_t most_in_line = 256;
 /// So much is asked for at once, or three reads if that is more. The answers then fit into a ring.
 constexpr std::uint64_t most_asked_bytes = 48 * kibibyte;
@@ -84,9 +86,13 @@ void ShortReads::expire(Instant now) {
     const bool is_late =
         now - *line->moved_at >
         patience + static_cast<Duration::rep>(line->asked_bytes) * patience_per_byte;
-    if (!std::exchange(line->is_overdue, is_late) || !is_late) continue;
-    line->backoff.note_setback();
-    repeat(*line);
+    if (line->first_serial >= line->first_after_lap) {
+      line->first_after_lap = line->first_serial + line->reads.size();
+      line->lap_began_at = now;
+    }
+    const bool is_unanswered = std::exchange(line->is_overdue, is_late) && is_late;
+    if (is_unanswered) line->backoff.note_setback();
+    if (is_unanswered || now - line->lap_began_at > longest_lap) repeat(*line);
   }
   publish();
 }

@@ -48,7 +48,7 @@ class ShortReads {
   /// Returns whether a read has succeeded.
   bool take_answer(wire::PeerId owner, Incarnation incarnation, Tag serial, ByteView bytes,
                    Ask ask);
-  /// Repeats the reads whose answers are late. The host looks for answers between two calls.
+  /// Repeats the reads that are late. The host looks for answers between two calls.
   void expire(Instant now);
   /// Comes before any command that must find all requests with the agent.
   void repeat_all();
@@ -78,6 +78,9 @@ class ShortReads {
     std::uint64_t asked_bytes = 0;
     std::uint64_t first_serial = 0;
     std::optional<Instant> moved_at;
+    /// A lap ends once the reads that were in line at its start have ended.
+    std::uint64_t first_after_lap = 0;
+    Instant lap_began_at;
     bool is_overdue = false;
     Backoff backoff;
   };
