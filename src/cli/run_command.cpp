@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/spelling.hpp"
+#include "bootstrap/agent_process.hpp"
 #include "bootstrap/environment.hpp"
 #include "cli/commands.hpp"
 #include "launch/hosts/hosts.hpp"
@@ -110,6 +111,7 @@ void add_host_options(CLI::App& parser, launch::Options& options, const std::str
     if (theirs != version)
       throw CLI::ValidationError("this is Orrery " + version + ", not " + theirs);
   });
+  parser.add_option("--remark-key", options.remark_key);
   parser.add_option("--input-file", options.input_file);
   parser.add_flag_callback("--terminal", launch::pretend_terminal);
   parser.option_defaults()->group("Options");
@@ -135,7 +137,7 @@ Outcome<> adopt_hosts(const CLI::App& parser, launch::Options& options,
   // The name by which the user knows the folder is the likeliest to hold on other hosts.
   std::error_code error;
   options.folder = bootstrap::read_variable("PWD").value_or("");
-  if (!std::filesystem::equivalent(options.folder, ".", error))
+  if (!options.folder.starts_with('/') || !std::filesystem::equivalent(options.folder, ".", error))
     options.folder = std::filesystem::current_path();
   // Any host may have to read a later attempt's input from its start.
   const auto input = std::filesystem::canonical("/dev/stdin", error);
@@ -144,6 +146,8 @@ Outcome<> adopt_hosts(const CLI::App& parser, launch::Options& options,
 
   auto& words = options.words_for_hosts;
   words = {"--deputy-of", version, "--machines", std::to_string(options.machines)};
+  options.remark_key = bootstrap::random_phrase();
+  words.push_back("--remark-key=" + options.remark_key);
   if (!options.input_file.empty()) words.push_back("--input-file=" + options.input_file);
   if (::isatty(STDOUT_FILENO) != 0) words.emplace_back("--terminal");
   // Settings travel in the environment, and the others have done their work here.

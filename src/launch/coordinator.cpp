@@ -29,7 +29,7 @@ int run_machine(JobPlan plan, const LocalMachine& machine, Descriptor hub,
     return take_seat(plan, machine.id, std::move(hub), meeting_address);
   }();
   if (seat) {
-    if (plan.options.has_deputy) remark(Remark::seated);
+    if (plan.options.has_deputy) remark(plan.options, Remark::seated);
     const LocalMachine place = plan.fitted_to(seat->table, machine);
     Machine(plan, place, std::move(*seat), std::move(watcher)).run();
   }

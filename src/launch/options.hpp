@@ -96,6 +96,7 @@ struct Options {
   std::string ssh;     ///< Empty for plain ssh, or for srun within an allocation.
   std::string folder;  ///< The working one.
   std::vector<std::string> words_for_hosts;
+  std::string remark_key;   ///< Random, so that nothing that a rank prints passes for a remark.
   bool has_deputy = false;  ///< Whether such a command has started this machine.
   std::string input_file;   ///< What its standard input is, if every host opens that for itself.
 };

@@ -38,17 +38,6 @@ std::size_t file_of(int target) {
   return target == STDERR_FILENO && !same ? 1 : 0;
 }
 
-int write_whole(int target, std::string_view bytes) {
-  while (!bytes.empty()) {
-    const ssize_t written = TEMP_FAILURE_RETRY(::write(target, bytes.data(), bytes.size()));
-    if (written < 0 && errno != EAGAIN) return errno;
-    pollfd writable{target, POLLOUT, 0};
-    if (written < 0) ::poll(&writable, 1, -1);
-    if (written > 0) bytes.remove_prefix(static_cast<std::size_t>(written));
-  }
-  return 0;
-}
-
 bool is_pipe(int target) {
   struct stat status {};
   return ::fstat(target, &status) == 0 && S_ISFIFO(status.st_mode);
@@ -63,6 +52,17 @@ std::string_view first_piece(std::string_view bytes, std::string_view ends) {
 }
 
 }  // namespace
+
+int write_whole(int target, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = TEMP_FAILURE_RETRY(::write(target, bytes.data(), bytes.size()));
+    if (written < 0 && errno != EAGAIN) return errno;
+    pollfd writable{target, POLLOUT, 0};
+    if (written < 0) ::poll(&writable, 1, -1);
+    if (written > 0) bytes.remove_prefix(static_cast<std::size_t>(written));
+  }
+  return 0;
+}
 
 void share_lines() {
   void* memory =

@@ -25,6 +25,8 @@ std::string_view line_ends(int target);
 
 /// Waits for the reader. Returns 0, or the system's reason for taking no more.
 int print(const Text& text);
+/// The same for bytes that are not lines. A stop or a freeze can cut a single write short.
+int write_whole(int target, std::string_view bytes);
 
 /// Prints on a thread for each file, so that an event loop goes on while a reader stalls. A process
 /// has at most one, and must not fork while it does. Its callers bound what they queue.

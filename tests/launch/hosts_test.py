@@ -89,6 +89,11 @@ class HostsTest(unittest.TestCase):
         subprocess.run(["ip", "link", "set", host, "down"], check=True)
         self.addCleanup(subprocess.run, ["ip", "link", "set", host, "up"], check=True)
 
+    def log_in_with(self, commands):
+        profile = SSH_FOLDER / "home/.bashrc"
+        profile.write_text(commands)
+        self.addCleanup(profile.unlink)
+
     def signal_all(self, victims, number):
         self.assertTrue(victims)
         subprocess.run(["kill", f"-{number}", *map(str, victims)], capture_output=True, check=False)
@@ -134,6 +139,29 @@ class Starting(HostsTest):
         self.assertEqual(job.ends().logs[0].read_bytes(), data)
         self.assertEqual(job.errors, "")
 
+    def test_no_input_is_lost_to_a_suspension(self):
+        data = os.urandom(1 << 20)
+        (self.scratch / "input").write_bytes(data)
+        # The page that it takes first leaves the deputy in the middle of a write.
+        script = "head -c 4096; sleep 0.3; echo up >&2; until [ -e go ]; do sleep 0.05; done; exec cat"
+        with (self.scratch / "input").open() as file:
+            job = Job(self, "--hosts n1", ["sh", "-c", script], stdin=file)
+        eventually(lambda: "up" in job.errors)
+        (deputy,) = processes_on("n1", "orrery-deputy")
+        os.kill(deputy, signal.SIGSTOP)
+        eventually(lambda: set(output_of("ps", "-Lo", "state=", str(deputy)).split()) == {"T"})
+        os.kill(deputy, signal.SIGCONT)
+        (self.scratch / "go").touch()
+        self.assertTrue(job.ends().logs[0].read_bytes() == data)
+
+    def test_a_login_that_is_noisy_and_starts_a_daemon(self):
+        self.log_in_with("echo welcome >&2; printf unfinished >&2; sleep 600 &> /dev/null &")
+        job = Job(self, "--hosts n1,n2", ["sh", "-c", "echo up"]).ends()
+        self.assertEqual((job.output, job.errors.count("welcome")), ("up\nup\n", 1))
+        daemons = processes("--exact", "sleep")
+        self.assertEqual(len(daemons), 2)
+        self.signal_all(daemons, signal.SIGKILL)
+
     def test_long_lines_stay_whole(self):
         script = "for i in 1 2 3; do head -c 200000 /dev/zero | tr '\\0' $ORRERY_RANK; sleep .4; echo; done >&2"
         lines = Job(self, "--hosts n[1-3]", ["sh", "-c", script]).ends().errors.splitlines()
@@ -149,6 +177,14 @@ class Starting(HostsTest):
     def test_the_status_is_the_first_failures_and_is_explained_once(self):
         job = Job(self, "--hosts n[1-3]", ["sh", "-c", "[ $ORRERY_RANK = 2 ] && exit 255; sleep 600"])
         self.assertEqual(job.ends(255).errors.count("rank 2 on machine 2 exited with status 255"), 1)
+
+    def test_nothing_that_a_rank_prints_passes_for_its_status(self):
+        script = r"printf '\037orrery, to the starting command%s: x0\n' '' ' ' >&2; sleep 0.3; exit 5"
+        self.assertEqual(Job(self, "--hosts n1", ["sh", "-c", script]).ends(5).errors.count(": x0"), 2)
+
+    def test_a_relative_pwd_is_not_passed_on(self):
+        job = Job(self, "--hosts n1", ["pwd"], env=os.environ | {"PWD": "."})
+        self.assertEqual(job.ends().output, f"{self.scratch}\n")
 
     def test_output_that_is_lost_fails_the_job(self):
         with open("/dev/full", "wb") as full:
@@ -195,6 +231,10 @@ class Refusing(HostsTest):
         theirs.write_bytes((BUILD / "bin/orrery").read_bytes().replace(version + b"\0", b"9" + version[1:] + b"\0"))
         theirs.chmod(0o755)
         self.refused("--hosts n1,n2", SLEEP, 1, r"n2: .*this is Orrery 9\.")
+
+    def test_a_login_that_reads_a_line(self):
+        self.log_in_with("read -r answer")
+        self.refused("--hosts n1", ["pwd"], 1, "not start on n1")
 
     def test_bad_options(self):
         self.refused("--hosts n1,-oProxyCommand=x", SLEEP, 2, "cannot read '-oProxyCommand=x'")

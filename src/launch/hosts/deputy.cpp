@@ -34,7 +34,7 @@ Outcome<wire::NetworkAddress> choose_meeting_host(const std::string& listen) {
   return bootstrap::choose_listen_address(bootstrap::Reach::network);
 }
 
-void obey_orders(pid_t launcher, Descriptor& input) {
+void obey_orders(const Options& options, pid_t launcher, Descriptor& input) {
   std::thread writer;
   char kind = 0;
   for (int number = 0; std::cin >> kind >> number && std::cin.ignore(); silent_seconds = 0) {
@@ -44,8 +44,8 @@ void obey_orders(pid_t launcher, Descriptor& input) {
     std::string bytes(number, '\0');
     if (!std::cin.read(bytes.data(), number) || number == 0) input = {};
     // Rank 0 may never read, which must not hold up a signal.
-    writer = or_exit(start_thread([pipe = input.get(), bytes] {
-      if (::write(pipe, bytes.data(), bytes.size()) > 0) remark(Remark::input_taken);
+    writer = or_exit(start_thread([&options, pipe = input.get(), bytes] {
+      if (!bytes.empty() && write_whole(pipe, bytes) == 0) remark(options, Remark::input_taken);
     }));
   }
   if (writer.joinable()) writer.detach();
@@ -55,12 +55,14 @@ void obey_orders(pid_t launcher, Descriptor& input) {
 
 }  // namespace
 
-void remark(Remark kind, std::string_view body) {
-  print({.bytes = fmt::format("{}{}{}\n", remark_start, static_cast<char>(kind), body)});
+void remark(const Options& options, Remark kind, std::string_view body) {
+  print({.bytes = fmt::format("{}{}{}\n", remark_start(options), static_cast<char>(kind), body)});
 }
 
 void serve_as_deputy(Options options, int (*launcher)(const Options&)) {
   ::prctl(PR_SET_NAME, "orrery-deputy");
+  // A login's profile can leave children of its own, which may run for ever.
+  const std::vector<pid_t> inherited = list_children();
   adopt_orphans();
   Descriptor port;
   if (options.meet.empty()) {
@@ -78,24 +80,27 @@ void serve_as_deputy(Options options, int (*launcher)(const Options&)) {
     input = {};
     return launcher(options);
   }));
-  std::thread orders = or_exit(start_thread([&] { obey_orders(child, input.write); }));
-  remark(Remark::ready, options.meet);
+  std::thread orders = or_exit(start_thread([&] { obey_orders(options, child, input.write); }));
+  remark(options, Remark::ready, options.meet);
 
   const Descriptor handle = or_exit(open_process(child));
   while (!os::await(handle, POLLIN, Clock::now() + 1s)) {
     if (++silent_seconds > patience_with_connection(options).count()) ::kill(child, SIGKILL);
     pollfd errors{STDERR_FILENO, POLLOUT};
-    if (::poll(&errors, 1, 0) == 1 && !is_stopped(child)) remark(Remark::pulse);
+    if (::poll(&errors, 1, 0) == 1 && !is_stopped(child)) remark(options, Remark::pulse);
   }
   // It is not reaped, so that its id stays its own for the orders.
   siginfo_t ended{};
   ::waitid(P_PID, child, &ended, WEXITED | WNOWAIT);
-  // Its coordinator cleans up after it, and Slurm would kill that once this process has gone.
-  for (const pid_t orphan : list_children()) {
-    if (orphan != child) ::waitpid(orphan, nullptr, 0);
+  if (ended.si_code != CLD_EXITED) {
+    // Its coordinator cleans up after it, and Slurm would kill that once this process has gone.
+    for (const pid_t orphan : list_children()) {
+      if (orphan != child && std::ranges::count(inherited, orphan) == 0)
+        ::waitpid(orphan, nullptr, 0);
+    }
+    ::_exit(0);
   }
-  if (ended.si_code != CLD_EXITED) ::_exit(0);
-  remark(Remark::ended, std::to_string(ended.si_status));
+  remark(options, Remark::ended, std::to_string(ended.si_status));
   // An ssh whose reader has left would drop that at this exit, so the command hangs up first.
   ::alarm(patience_with_connection(options).count());
   orders.join();

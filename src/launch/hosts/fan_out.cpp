@@ -108,9 +108,9 @@ class FanOut {
   std::string hear(Connection& from, std::string_view piece) {
     from.silence = 0s;
     const std::string line = std::exchange(from.unfinished, {}).append(piece);
-    const std::size_t at = line.find(remark_start);
+    const std::size_t at = line.find(remark_start_);
     if (at != std::string::npos && line.ends_with('\n')) {
-      const std::string said = line.substr(at + remark_start.size());
+      const std::string said = line.substr(at + remark_start_.size());
       from.unfinished = line.substr(0, at);
       if (!hung_up_) act_on(from, Remark{said[0]}, said.substr(1, said.size() - 2));
       return from.status ? std::exchange(from.unfinished, {}) : "";
@@ -209,6 +209,7 @@ class FanOut {
 
   const JobPlan& plan_;
   const Options& options_;
+  const std::string remark_start_ = remark_start(options_);
   EventLoop loop_;
   JobClock clock_{loop_};
   Printer printer_{loop_};

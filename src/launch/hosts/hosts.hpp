@@ -19,7 +19,9 @@ enum class Order : char { pulse = '.', signal = 's', input = 'i' };
 /// To the command, on standard error, after `remark_start`. `ready` gives the meeting's address,
 /// `seated` says that all machines have met, and `ended` gives the launcher's exit status.
 enum class Remark : char { pulse = '.', ready = 'r', seated = 'm', input_taken = 'i', ended = 'x' };
-inline constexpr std::string_view remark_start = "\x1forrery, to the starting command: ";
+inline std::string remark_start(const Options& options) {
+  return "\x1forrery, to the starting command " + options.remark_key + ": ";
+}
 
 /// A host has one rank for each slot, and one slot each time that it is named without a count.
 /// `ranks` overrules the slots. Hosts keep the order in which they are first named.
@@ -40,6 +42,6 @@ int fan_out(const JobPlan& plan, const Descriptor& guard);
 
 /// Runs `launcher` as a child, and kills it once the command is gone or has long been silent.
 [[noreturn]] void serve_as_deputy(Options options, int (*launcher)(const Options&));
-void remark(Remark kind, std::string_view body = "");
+void remark(const Options& options, Remark kind, std::string_view body = "");
 
 }  // namespace orrery::launch

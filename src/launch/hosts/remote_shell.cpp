@@ -46,12 +46,13 @@ bootstrap::ProcessPlan plan_shell(const Options& options, const std::string& hos
   return {"/bin/sh", {"sh", "-c", command}, bootstrap::Environment::of_this_process()};
 }
 
-/// `export` is built into the shell, so no value shows on a command line.
+/// `export` is built into the shell, so no value shows on a command line. The braces keep a
+/// script from running if a login has read its start, or if its end has not arrived.
 std::string write_script(const JobPlan& plan, std::size_t machine, const std::string& meet) {
   static const std::regex of_this_login(
       R"((HOST|HOSTNAME|HOME|USER|LOGNAME|DISPLAY|TMPDIR|KRB5CCNAME|(SSH|XDG|DBUS)_\w*)=)");
   const Options& options = plan.options;
-  std::string script = fmt::format("cd {} || exit\n", quote(options.folder));
+  std::string script = fmt::format("{{ cd {} || exit\n", quote(options.folder));
   for (const std::string& entry : bootstrap::Environment::of_this_process().entries()) {
     // Slurm passes the environment on by itself, and knows what differs between its nodes.
     if (!uses_srun(options) &&
@@ -64,7 +65,7 @@ std::string write_script(const JobPlan& plan, std::size_t machine, const std::st
       fmt::format("exec {} run --machine-index {} --ranks-per-machine {} --meet {}",
                   quote(proc::own_program()), machine, options.hosts[machine].ranks, quote(meet));
   for (const std::string& word : options.words_for_hosts) script += " " + quote(word);
-  return script + "\n";
+  return script + "; }\n";
 }
 
 }  // namespace orrery::launch
