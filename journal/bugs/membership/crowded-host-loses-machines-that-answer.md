@@ -19,7 +19,8 @@ By reading, the redials after 1 and 2 s also end handshakes that only wait for a
 - [Knocks](../../knocks.md) that the other kernel's acknowledgement answers, so that a slow agent doesn't matter. The first error came after 5.8 s.
 - That, with 256 callers accepted in a round instead of 16.
 
-Not tried: leaving a handshake alone while the other kernel has taken all of it and pongs are slow, and a limit on the dials that an agent has under way.
+[Rarer retries](../../first-contacts.md) have since cut the connections from 32,000 to 11,000, and the case still fails. Its 100 agents sent 23,000 datagrams a second, of which the leases of its 4,950 links alone need 15,000, and that nearly fills the core.
+The first losses were then of ends that waited for a starved machine to dial a second time.
 
 **Cost.** None.
 

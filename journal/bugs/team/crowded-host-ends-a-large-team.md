@@ -25,6 +25,9 @@ No generation was seen to start from too old a step. The team stops, and says wh
 
 So calming the team is not enough, and the links have to outlast a slow host first.
 
+The agents' evidence has since shown where it starts. Every machine links to the one that has lost the rank, and each asked it to dial at every tick. With [rarer retries](../../first-contacts.md), the team finished in three runs of seven, beside a heavy load.
+In the others, a link to a starved agent still stalled for 4.4 s, or its pongs were as late.
+
 **Cost.** None.
 
 **Test.** The case of this name, which is expected to fail. Its team has a patience of 15 s, to keep it short.
