@@ -15,15 +15,8 @@ constexpr Duration longest_busy_nap = 300us;
 
 }  // namespace
 
-/// The holder of the lock may be doing this very work, so the thread asks for it only after a
-/// while.
 void ProgressEngine::drain_and_advance() {
-  Lock held(lock_, std::defer_lock);
-  for (int looks = 0; looks < 2048 && !held.try_lock(); ++looks) {
-    spin_pause();
-    if (!has_work()) return;
-  }
-  if (!held) held.lock();
+  Lock held(lock_);
   take_reports();
   if (reports_.has_transfers()) advance_transfers();
   advance_due_tasks(held);

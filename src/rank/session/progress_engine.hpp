@@ -54,7 +54,8 @@ class ProgressEngine {
   void poll() {
     if (channel_.has_looked.load(std::memory_order_relaxed) == 0)
       channel_.has_looked.store(1, std::memory_order_relaxed);
-    if (has_work()) drain_and_advance();
+    if (reports_.has_input() || tasks_.has_due() || tasks_.has_polled() || reports_.has_transfers())
+      drain_and_advance();
   }
   /// False if it has not looked.
   bool poll_sockets(bool is_test);
@@ -109,10 +110,6 @@ class ProgressEngine {
   Duration tend_polled_tasks(bool serves_tasks);
 
  private:
-  [[nodiscard]] bool has_work() const {
-    return reports_.has_input() || tasks_.has_due() || tasks_.has_polled() ||
-           reports_.has_transfers();
-  }
   void drain_and_advance();
   void advance_transfers();
 
