@@ -1,49 +1,89 @@
 # Shards for threads
 
-**Decision.** The threads of an endpoint keep their one lock. Shards with locks, requests and rings of their own were built. They reached 0.17 to 0.35 of four ranks' rate, where the aim is 0.6, and are not in the library.
-The commit "rank: shard an endpoint's short local messages by context and tag" and the two after it have the code.
+**Decision.** MPI's component takes no common lock for the program's messages. The threads of an endpoint still share the library's lock.
+
+Shards that remove it were built and tested, and meet their aim with four threads. They are **not in the library,** as they add about 620 lines. The commit "rank: threads in separate contexts have rings, receives and locks of their own" and those after it have the code, the tests and the documents.
+There a busy context gets a pair ring of its own, and its receives wait beside that ring, under the lock of one of 16 shards.
 
 ## The problem
 
-Four pairs of threads pass fewer messages than one pair. [A stickier lock and batched posts](the-path-of-a-small-message.md#threads-a-miss) had both failed.
-A profile of two pairs, on a busy host, had only 4% of its samples in the wait for the lock, and no other peak than waiting for messages. That suggested that the cost is the shared state's moving between cores, which only shards remove.
+Four pairs of threads in separate contexts passed 0.2 of the messages of four pairs of ranks, and 0.1 through MPI. The aim is 0.7.
+[A stickier lock and batched posts](the-path-of-a-small-message.md#threads-a-miss) had both failed. The cost is not the wait for the lock, but the shared state's moving between cores.
 
-## The design
+The ceiling was measured first. Four pinned threads with an endpoint each passed 15.0 to 18.8 million messages a second, where four pairs of ranks passed 14.1 to 25.1. So nothing but the session stands in the way.
 
-A context and a tag choose one of seven shards. Each has a lock, free requests, a list of receives, and a **side ring** of 32 KB behind each pair ring. Shards are used once the posting thread has changed 32 times, so one thread pays only for some tests of a flag.
+## The options
 
-| To hold | The shards do this |
+| Option | Verdict |
 |---|---|
-| The order of matching | A shard takes a receive only with a permit, which it gets while the matcher has no rival for that source, context and tag. Before the matcher gets a rival, the shard hands its receives over. |
-| The order across tags | Each record carries the time of its send. A gather merges the side rings by that time, for a tag mask, a probe or an unexpected message. |
-| The order with longer messages | A sender uses side rings only while all its other messages have been read. The receiver gathers before each of those. |
-| Errors and progress | A notice, a cancel, a sleep and each tick gather the rings and hand all receives over. So only the matcher ever fails one. |
+| Shards by context and tag, with side rings behind each pair ring | Built earlier: 4.5 to 9.1 M/s against 26.1 for ranks. A tag mask spans such shards, so they needed permits, a time in each record and a merge. They fell back on one common ring, and were charged to no budget. |
+| A hidden endpoint for each shard | Argued. `with_context` exchanges no addresses, the budgets multiply, and [two endpoints can disagree about a loss](bugs/mpi/mpi-rank-is-lost-to-messages-but-not-to-windows.md). |
+| A matcher and rings to the agent for each shard | Argued. Every notice of a peer becomes a barrier across matchers, and the agent would count credit for each. It is the only one that helps between machines. |
+| **Ordinary pair rings, named by context, and a list of receives beside each** | Built, and the best. The broker's budgets, sealing, arming and order apply as they are. Contexts have no order among them, so nothing is merged. |
+
+Three choices keep it small:
+
+- **A shard's lock is a reader's lock of the session.** Its holder may read the phase, the members and the budgets, and the holder of the session's lock may change a shard. So no existing path needed a new lock. Taking the session's lock shuts only the shards that have been used since, and one thread alone pays for a test of one word.
+- **The ring is recalled for anything unusual.** So only the matcher ever fails, cancels or truncates a receive, or keeps a message.
+- **A context that changes rings sends one message through the agent.** The existing rule for that way then orders the two rings.
+
+A waiting thread at first had its receive recalled after 50 us. With 16 threads each recall shut the other 15 shards, whose waits then ran out too: 15.5 to 37.7 M/s against 54 for ranks.
+It now stays for 1 ms where the ranks have cores of their own, and lends its core from there.
+
+In MPI, communicators with the same members had one context. With the shards they take turns in 16. In the component as it is, each thread has a shelf for its transfers, and a transfer is locked by itself, so a thread that waits holds nothing that others need.
 
 ## Measurements
 
-These are medians and ranges of six alternating runs of `orrery bench rate --threads 4` on a quiet 32-core EPYC virtual machine, in M/s. Four pairs of ranks passed 26.1 (16.0 to 29.7) by `send_buffered`.
+These are of three alternating runs on a quiet 32-core EPYC virtual machine, in M/s, with windows of 64 messages of 16 B. The host's placing of cores moves the ranks' own rate between 15 and 27, so only figures of one run compare.
 
-| | Separate contexts | The same by `send` | One context |
+| | As many ranks | Threads, before | Threads with shards | Over the ranks |
+|---|---|---|---|---|
+| 4 pairs, C++ | 20.6, 14.5, 17.8 | 3.1, 3.6, 2.8 | 18.8, 11.4, 14.3 | 0.79 to 0.91 |
+| 4 pairs, MPI | 12.5, 7.6, 7.4 | 0.5, 0.8, 1.0 | 9.8, 8.1, 6.9 | 0.78 to 1.07 |
+| 16 pairs, C++ | 52.8, 51.3, 52.5 | | 28.4, 45.8, 46.1 | 0.54 to 0.89 |
+| 16 pairs, MPI | 28.2, 27.0, 27.2 | | 17.3, 22.5, 16.0 | 0.59 to 0.83 |
+
+One pair of ranks passed 6.0 to 6.5 with the shards' code, and 3.8 to 7.3 without. The best of nine latencies of 16 B was 0.263 us against 0.254.
+
+## Threads that share a communicator
+
+These are medians of three runs, in us for a round of `MPI_Issend` and `MPI_Test` by four threads within a machine. Each row adds to the one above.
+
+| | 16 messages of 1 KB | 2 of those | 2 of 300 KB, by `MPI_Isend` |
 |---|---|---|---|
-| One lock, e3149c1e | 3.6 (3.1 to 4.7) | 3.8 (3.2 to 4.2) | 3.7 (3.6 to 4.3) |
-| Shards | 6.5 (5.0 to 11.8) | 6.2 (5.6 to 12.6) | 4.5 (3.9 to 17.5) |
-| With the pair ring's prefetches | 6.1 (4.4 to 11.2) | 6.2 (5.0 to 9.2) | 6.3 (4.1 to 16.5) |
-| Those, and 64 pauses when the reader has caught up | 9.1 (3.9 to 13.5) | 7.3 (5.3 to 12.9) | 4.8 (4.3 to 11.4) |
-| Those, and 256 pauses | 6.7 (4.7 to 8.8) | 6.3 (4.8 to 11.9) | 5.4 (4.3 to 8.3) |
-| Those, and side rings of 256 KB | 7.5 (5.0 to 9.4) | 7.6 (5.3 to 11.3) | 5.5 (5.2 to 11.5) |
+| One lock, and no offers | 469 | 209 | 1,230 |
+| No lock in MPI, and offers | 754 | 155 | 1,307 |
+| Offers wait 0.2 ms longer | 761 | 156 | 1,322 |
+| A thread that seems to overlap makes them too | 476 | 139 | 1,320 |
+| One that waits for its turn pauses | 416 | 113 | 967 |
+| One that polls doesn't queue for the lock | 351 | 120 | 1,174 |
+| Open MPI | 207 | 74 | 777 |
 
-Shards beat the lock, but their variants can't be told apart. One thread was not measurably slower: 7.07 (5.59 to 7.60) against 7.28 (4.07 to 7.67).
+The fourth row showed that a burst of offers passed for compute, so an offer now counts as a wait. The last change was taken out again: four pairs of threads in one context passed 1.9 M/s with it, against 3.4.
+Without MPI's lock, two messages between machines took 680 us against 261. Threads that poll the sockets probably kept the session's lock from those that post, so they now stand back for them.
 
-Single runs reached the aim, and others hardly gained. **The cause of that spread was not found.** In a profile, most time went into the side ring's own lines, at the writer's exchange and the reader's look.
-So the host's placing of cores may explain it. Another guess is that a pair which has fallen back on its main ring stays there, as four threads seldom leave that empty. Counting each way's messages would tell the two apart.
+With all of these, in a later set of three runs, as before, after and on Open MPI:
 
-## What the prototype lacks
+| us | Within a machine | Between two |
+|---|---|---|
+| 16 of 1 KB by `MPI_Issend` | 481, 428, 220 | 894, 739, 1,845 |
+| 2 of those | 200, 93, 77 | 262, 434, 397 |
+| 16 by `MPI_Isend` | 214, 177, 161 | 663, 585, 1,345 |
+| 2 of 40 KB | 196, 223, 172 | 609, 638, 406 |
+| 2 of 300 KB | 1,106, 996, 747 | 3,777, 2,874, 1,590 |
 
-Twelve conformance jobs passed, and three tests with threads ran ten times under the thread sanitizer without a report. With shards forced on from the first post, one test failed: a buffer-only send ignores a full budget.
-Side rings are not charged to the receiver's budgets, and a shard's receive doesn't hold its allocation. Statistics miss the shards' messages, and so does a leave after a lost agent. The ticks never end, and a scribbler's times are trusted.
-The simulation and the fuzzers don't run the shards, and they do nothing between machines. That is too much to add for less than twice the rate.
+**So threads that share a communicator miss their aim,** and two synchronous sends between machines have become slower. The cause of that was not confirmed.
+
+SWIFT ran with two ranks of two threads on four cores of a very busy host. By the medians of three alternating runs, a blast and a galaxy took 1.10 and 1.05 of Open MPI's time within a machine, and 0.82 and 1.06 between two. Single runs differ by more than that.
+
+## What stands in the way
+
+- **One context is still serial.** A pair has one offer open at a time, and each moves the matcher's lines between cores. Open MPI's synchronous send doesn't wait in its post. An ordinary message with a receipt at its match would do the same, [at the cost of a second abort path](offers-in-rings.md#the-options).
+- **Shards serve only short messages between neighbours.** A context that also awaits another machine, or has carried an offer, stays with the matcher. So does a receive into the allocator's memory, whose holds have one lock.
+- **The rings of contexts take half of a receiver's 2 MB at most,** which is 32 of them. Further contexts use the common ring.
+- `orrery status` doesn't list a receive that waits in a shard, for as long as others match there in every tick.
 
 ## What was kept
 
-One test of the threads' order was kept. And `ProgressEngine`, `Waits` and `BackgroundWork` were taken out of `Session`, with no change of logic.
-In the same runs, the full step took 505 ms (489 to 539) after that split and 506 (498 to 542) before, and the short step 14.6 (14.2 to 15.5) and 14.4 (14.1 to 15.6).
+The earlier shards left one test of the threads' order. And `ProgressEngine`, `Waits` and `BackgroundWork` were taken out of `Session`, with no change of logic.
+The full step took 505 ms (489 to 539) after that split and 506 (498 to 542) before, and the short step 14.6 (14.2 to 15.5) and 14.4 (14.1 to 15.6).

@@ -1,6 +1,6 @@
 # Synchronous sends between machines, and threads that post them
 
-**Decision.** A direct connection carries a synchronous message, and the receiver takes it only into a waiting receive. MPI's threads that poll stand back for one that posts. Several threads make no offers.
+**Decision.** A direct connection carries a synchronous message, and the receiver takes it only into a waiting receive. MPI's threads that poll stand back for one that posts. Several threads made no offers, [until MPI lost its common lock](shards-for-threads.md#threads-that-share-a-communicator).
 [The data path](../docs/data-path.md#direct-connections) has the rules.
 
 ## The problem
