@@ -35,7 +35,7 @@ The commit "agent: try leaving a saturated engine's reads and sends to other cor
 - **Handing over the sends gains nothing.** The stream's buffer may move, so the engine must first copy the bytes into lines that another core has, which costs about what the kernel's copy does.
 - **Lent cores do no better than copy workers,** which exist in every layout and leave the polling threads alone.
 
-**Several engines were not built.** This is argued. Full engines with machine numbers of their own are what a node that is started as several machines has today, and their neighbours lose rings and segments.
+**Several engines were built only [later](several-engines.md).** What follows was argued. Full engines with machine numbers of their own are what a node that is started as several machines has today, and their neighbours lose rings and segments.
 Cells that keep those need a detector, a pair broker and budgets that span engines.
 
 **Saturation** first went by the rate of events alone. A stencil has such a rate too, and would wait for the rank whose core the engine keeps. So the engine must also have had 64 operations under way in every round of 2 ms.

@@ -27,9 +27,9 @@ void EngineWarnings::tell_of_loss(wire::MachineId self, const core::Machine& mac
   os::warn(fmt::format(
       "machine {} gives up machine {} at {} (loss {}), as {}; last datagram: {}; last answered "
       "ping: {}, and {} since; stream: {}, waiting {} ms; own last pause: {} ms, {}{}",
-      self.value, machine.id.value, os::to_string(machine.agent_id.address), losses_,
-      reasons.at(static_cast<std::size_t>(why)), ago(machine.gossip.heard_at),
-      ago(machine.gossip.answered_for), machine.lease.unanswered(),
+      engines_.machine_of(self).value, engines_.machine_of(machine.id).value,
+      os::to_string(machine.agent_id.address), losses_, reasons.at(static_cast<std::size_t>(why)),
+      ago(machine.gossip.heard_at), ago(machine.gossip.answered_for), machine.lease.unanswered(),
       link.is_connected_or_parked() ? "connected" : "not connected", link.stall.age() / 1ms,
       (at.clock.woke_at() - at.clock.paused_at()) / 1ms, ago(at.clock.woke_at()),
       is_deaf ? "; it has answered over TCP but never over UDP; a firewall must pass both, in both "

@@ -7,6 +7,8 @@ namespace orrery::agent {
 
 class EngineWarnings {
  public:
+  explicit EngineWarnings(wire::EngineMap engines) : engines_(engines) {}
+
   void tick(const core::Engine& engine, wire::MachineId self);
   /// Gives the evidence, by which a person can tell a dead machine from a slow one. Past the first
   /// few losses, it tells of ever fewer.
@@ -14,6 +16,7 @@ class EngineWarnings {
                     const core::Environment& at);
 
  private:
+  const wire::EngineMap engines_;
   std::size_t losses_ = 0;
   bool warned_of_successor_ = false;
   bool warned_of_doubt_ = false;
