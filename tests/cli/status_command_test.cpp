@@ -74,6 +74,12 @@ TEST(Status, NamesARankWithMoreWork) {
   expect_more_work_at_rank_2(scene("--machines 2 --ranks-per-machine 2", "uneven"));
 }
 
+TEST(Status, NamesARankWithMoreWorkAmongEngines) {
+  Words words = scene("--machines 2 --ranks-per-machine 2", "uneven");
+  words.insert(words.begin(), {"/usr/bin/env", "ORRERY_ENGINES=2"});
+  expect_more_work_at_rank_2(words);
+}
+
 TEST(Status, NamesAnMpiRankWithMoreWork) {
   if (SANITIZED) GTEST_SKIP() << "Open MPI can't load a sanitized provider";
   expect_more_work_at_rank_2(orrery_run_over_provider("--machines 2 --ranks-per-machine 2",

@@ -137,7 +137,9 @@ endforeach()
 # With two engines in each agent, so that some neighbours have the same one and some don't.
 set(engines SETTINGS ORRERY_ENGINES=2)
 conformance(engines ${usual} LAUNCH --machines 2 --ranks-per-machine 3 ${engines})
-conformance(engines.segments Segments* LAUNCH --machines 1 --ranks-per-machine 5 ${engines})
+# The one that counts bytes has a job of its own, as another engine's counts are up to a tick old.
+conformance(engines.segments Segments*-*.BlocksOf* LAUNCH --machines 1 --ranks-per-machine 5 ${engines})
+conformance(engines.segment_blocks Segments.BlocksOf* LAUNCH --machines 1 --ranks-per-machine 5 ${engines})
 conformance(engines.machine Engines* LAUNCH --machines 2 --ranks-per-machine 2 ${engines}
             ORRERY_PINNED_BYTES=16M ORRERY_ENVELOPE_LIMIT=1024 ORRERY_DIRECT_CONNECTIONS=off)
 foreach(fault DeadReceiver NoSend DyingSender)

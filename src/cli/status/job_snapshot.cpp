@@ -42,6 +42,12 @@ class Painter {
       }
     }
     find_matched_sends();
+    const auto machine_of = [&](const auto& entry) {
+      return job_snapshot_.parties[entry.party].machine;
+    };
+    std::ranges::stable_sort(job_snapshot_.operations, {}, machine_of);
+    std::ranges::stable_sort(job_snapshot_.messages, {}, machine_of);
+    std::ranges::stable_sort(job_snapshot_.losses, {}, machine_of);
     return std::move(job_snapshot_);
   }
 
@@ -98,8 +104,11 @@ class Painter {
       link.peer.value = static_cast<std::uint16_t>(machine_of_[found->second]);
       pace.links.push_back(link);
     }
-    for (const wire::RankPace& rank : snapshot.pace.ranks) {
-      job_snapshot_.parties[party_at(machine, rank.slot)].pace = rank;
+    for (wire::RankPace rank : snapshot.pace.ranks) {
+      // Laggards are named by this number, and two engines of a machine have the same slots.
+      const PartyIndex party = party_at(machine, rank.slot);
+      rank.slot.value = static_cast<std::uint16_t>(party);
+      job_snapshot_.parties[party].pace = rank;
     }
     const auto peer_of = [&](wire::PeerId peer) {
       if (peer == wire::any_peer) return anybody;
