@@ -1,7 +1,7 @@
 # Several engines in one agent
 
 **Decision.** An agent can run several whole engines as threads, each for a part of its ranks. To the core each is a machine, and to users they are one.
-A crowded machine gets one for every 16 ranks, and `ORRERY_ENGINES` sets another number. So a machine of 16 still has one: two take a quarter to a half off its heavy step, but add about 10 ms to the ordinary one.
+`ORRERY_ENGINES` sets their number. **The default is still one.** Two take a quarter to a half off the heavy step at 2 x 16, but add about 10 ms to the ordinary one, and the gaps below touch the promises.
 
 ## The problem
 
@@ -22,7 +22,7 @@ What the choice needed:
   Launchers keep the table of whole machines, and the agent derives its own from that.
 - **Rings.** A ring belongs to its receiver's engine. The sender's engine counts the pair's messages, and sends that count in a frame once all have been acknowledged. Segments then work as before.
 - **Budgets.** Equal parts would have refused a region that fits the machine. So regions and envelopes draw on shared counts, and only the cache of pins is divided.
-- **Ports.** Each engine has its own, so no engine reads for another. A machine whose user has named a port offers one engine, as a firewall may pass no more.
+- **Ports.** Each engine has its own, so no engine reads for another.
 
 ## The figures
 
@@ -49,12 +49,14 @@ So the offloading of reads stays: it gains about 100 ms beside the split. Collec
 
 The agent's time for a step of 128 ranks was measured once for each number, on five cores of a loaded host, where one engine needs 3,679 ms. Four needed 3,850 together, and sixteen 9,362.
 **The guess that the total would fall was wrong.** The likely reason is that batches thin out, as each engine talks to many more. By arithmetic each of four has 960 ms, and each of sixteen 590.
-One for every 16 ranks lies between those. It is argued, as no host here has the cores for two machines of 32.
+A later default might be one for every 16 ranks that have cores of their own, unless `--listen` names a port, since a firewall may pass no more. That is argued, as no host here has the cores for two machines of 32.
 
 ## What stands in the way
 
 The targets for 128 ranks, 200 ms for the busiest engine and 1,300 for all, are far off.
 
+- A cut between two machines fails wildcards only at the two engines that have met it, and not at their siblings.
+- An endpoint that attaches late can take the reserved envelopes of another engine's rank.
 - Siblings talk by TCP. A stream in memory would save their system calls, and one connection for each pair of machines would restore the batches.
 - Long messages between siblings take lanes. `PairBroker::begin_transfer` needs a frame to start the sender's chunks, and one by which that declines.
 - Each engine has windows for the whole port. Engines share it as TCP does, so on a slow link one with many transfers may miss promise 5.

@@ -24,8 +24,10 @@ struct Settings {
   std::uint64_t pinned_bytes = 2 * gibibyte;
   std::uint64_t allocator_bytes = 64 * gibibyte;
   std::uint64_t error_deadline = TimeLimit::usual_seconds;
-  /// Of each agent. 0 leaves it to the launcher. See journal/several-engines.md.
-  std::uint64_t engines = 0;
+  /// Of each agent. Two take a quarter to a half off a heavy step of 16 ranks. It is one since they
+  /// slow the ordinary step by 2%, and since siblings don't yet share all that promises 4 and 5
+  /// need. Raise it where one engine is saturated. See journal/several-engines.md.
+  std::uint64_t engines = 1;
   Protocol protocol = Protocol::automatic;
   /// Any other network is emulated, which shows how a program would fare on that link. It gains no
   /// speed, and is off since it only adds delays. Choose one to try a program or a protocol choice

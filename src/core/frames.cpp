@@ -128,6 +128,11 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
     if (frame.parks != 0) links_.follow_parking(machine, frame.parks);
     return true;
   };
+  const auto resume = [&](const ResumeFrame& frame, ByteView) {
+    if (frame.resume != Resume::retries) return sender_.receive(machine, frame);
+    ask_again();
+    return true;
+  };
   switch (kind) {
     case FrameKind::acknowledgement:
       return read<AcknowledgementFrame>(machine, bytes, Urgency::none, acknowledge);
@@ -141,14 +146,7 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
     case FrameKind::nack: return read<NackFrame>(machine, bytes, Urgency::idle, to(sender_));
     case FrameKind::recall:
       return read<RecallFrame>(machine, bytes, Urgency::awaited, to(rendezvous_));
-    case FrameKind::resume:
-      return read<ResumeFrame>(machine, bytes, Urgency::idle,
-                               [&](const ResumeFrame& frame, ByteView) {
-                                 if (frame.resume != Resume::retries)
-                                   return sender_.receive(machine, frame);
-                                 ask_again();
-                                 return true;
-                               });
+    case FrameKind::resume: return read<ResumeFrame>(machine, bytes, Urgency::idle, resume);
     case FrameKind::search: return read<SearchFrame>(machine, bytes, Urgency::idle, to(sender_));
     case FrameKind::pass: return read<PassFrame>(machine, bytes, Urgency::idle, to(backpressure_));
     case FrameKind::access: return read<AccessFrame>(machine, bytes, Urgency::idle, to(accesses_));
