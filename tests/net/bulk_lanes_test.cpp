@@ -90,6 +90,41 @@ TEST_P(Lanes, CarrySlicesSideBySide) {
   EXPECT_EQ(std::memcmp(source.data(), target.data(), source.size()), 0);
 }
 
+TEST_P(Lanes, WhileRanksComputeAReceiverTakesNoTurnForAPartOfTheRest) {
+  if (way != Way::network) GTEST_SKIP() << "the test plays a sender without checksums";
+  LaneBoard board;
+  const Descriptor sender = os::local_address(listener).and_then(os::dial).value();
+  ASSERT_TRUE(os::await(listener, POLLIN, Clock::now() + 1min));
+  ReceivingLane lane(board, machine, 1, os::accept_from(listener), 0, {});
+  lane.start();
+  const auto takes_turn_after = [&](ByteView bytes, Duration patience) {
+    EXPECT_TRUE(os::send_all(sender, bytes, Clock::now() + 1min));
+    std::array<epoll_event, 1> events;
+    if (board.poller.wait(events, patience).empty()) return false;
+    std::vector<std::byte> scratch(64 * kibibyte);
+    while (lane.take_turn(scratch, 1).still_ready) continue;
+    return true;
+  };
+  const ByteView body = source.first(3000);
+  for (const bool computes : {true, false, true}) {
+    board.turns_delay_ranks = computes;
+    SliceEnd end = end_in(target, 0);
+    end.job.memory.length = body.size();
+    board.expect(machine, end);
+    const auto header = wire::Sealed<wire::SliceHeader>::of({{0}, 3000}, 0);
+    const auto trailer =
+        wire::Sealed<wire::SliceTrailer>::of({.source = wire::SourceState::intact}, 0);
+    ASSERT_TRUE(takes_turn_after(bytes_of(header), 1min));
+    EXPECT_EQ(takes_turn_after(body, computes ? 20ms : 1min), !computes);
+    ASSERT_TRUE(takes_turn_after(bytes_of(trailer), 1min));
+    std::vector<Event> events;
+    board.take_events(events);
+    ASSERT_EQ(events.size(), 1);
+    EXPECT_EQ(events[0].kind, Event::Kind::landed);
+  }
+  EXPECT_TRUE(std::ranges::equal(body, target.first(body.size())));
+}
+
 TEST_P(Lanes, NoSliceWaitsForADialThatHangs) {
   // Only the last dial ever gets through.
   std::optional<std::uint64_t> last_dial;
