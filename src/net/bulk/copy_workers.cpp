@@ -169,7 +169,7 @@ void CopyWorkers::assign(std::unique_lock<AdaptiveMutex> lock, const Worker* awa
       break;
     }
     const bool delays_rank = !next->has_substitute && !cores_.is_idle(next->core);
-    board_.turns_delay_ranks.store(delays_rank, std::memory_order_relaxed);
+    board_.turns_delay_ranks.store(delays_rank && !board_.is_on_loopback);
     if (delays_rank && has_enough_at_work(now)) {
       retry_at = std::min(retry_at, now + late_after);
       break;

@@ -105,7 +105,8 @@ class LaneBoard {
   /// After a long pause, no lane moves until the control thread has ended the expired links.
   std::atomic<Instant> licensed_until = Instant::max();
   std::atomic<std::uint64_t> staged_bytes = 0;
-  /// Whether the latest turn was given to a core on which a rank computes.
+  std::atomic<bool> is_on_loopback = false;  ///< A slice then arrives all at once.
+  /// Whether the latest turn was given to a core on which a rank computes, unless on loopback.
   std::atomic<bool> turns_delay_ranks = false;
 
  private:

@@ -36,6 +36,7 @@ void TcpNetwork::attach(Listener& listener, Client& client, BulkLanes& lanes) {
   listener_ = &listener;
   client_ = &client;
   lanes_ = &lanes;
+  lanes.board().is_on_loopback = os::is_loopback(acceptor_.address());
 }
 
 bool TcpNetwork::on_ready(os::Token token, std::uint32_t events, Instant now) {
