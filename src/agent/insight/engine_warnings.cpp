@@ -12,7 +12,7 @@ namespace orrery::agent {
 void EngineWarnings::tell_of_loss(wire::MachineId self, const core::Machine& machine,
                                   core::Evidence why, const core::Environment& at) {
   constexpr std::size_t always_told = 4;
-  constexpr std::array reasons{"its lease has ended", "no connection gets anything through",
+  constexpr std::array reasons{"its lease has run out", "no connection gets anything through",
                                "the path drops large packets", "it has given this one up",
                                "its stream is unusable"};
   const core::Link& link = machine.link;
@@ -25,8 +25,8 @@ void EngineWarnings::tell_of_loss(wire::MachineId self, const core::Machine& mac
   const bool is_deaf =
       link.greeted && machine.lease.ignored() && machine.gossip.answered_for == Instant{-1h};
   os::warn(fmt::format(
-      "machine {} gives up machine {} at {} (loss {}), as {}; last datagram: {}; last answered "
-      "ping: {}, and {} since; stream: {}, waiting {} ms; own last pause: {} ms, {}{}",
+      "machine {} drops machine {} at {} (loss {}), as {}; last heartbeat: {}; last answered "
+      "ping: {}, and {} since; stream: {}, stalled {} ms; own last pause: {} ms, {}{}",
       engines_.machine_of(self).value, engines_.machine_of(machine.id).value,
       os::to_string(machine.agent_id.address), losses_, reasons.at(static_cast<std::size_t>(why)),
       ago(machine.gossip.heard_at), ago(machine.gossip.answered_for), machine.lease.unanswered(),
