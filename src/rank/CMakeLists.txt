@@ -1,5 +1,8 @@
 orrery_layer(rank orrery_bootstrap orrery_os orrery_ipc orrery_match orrery_collective)
 target_compile_options(orrery_rank PRIVATE -fno-semantic-interposition)
+# g++ 12 warns falsely about an empty node handle in `Runs::assign`.
+set_source_files_properties(session/peer_log.cpp PROPERTIES COMPILE_OPTIONS
+                            $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 
 # What applications link: the layer's objects, with nothing exported but the public headers' names.
 # It is never unloaded, as a thread of its own may be running in it.
