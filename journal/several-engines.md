@@ -55,8 +55,6 @@ A later default might be one for every 16 ranks that have cores of their own, un
 
 The targets for 128 ranks, 200 ms for the busiest engine and 1,300 for all, are far off.
 
-- A cut between two machines fails wildcards only at the two engines that have met it, and not at their siblings.
-- An endpoint that attaches late can take the reserved envelopes of another engine's rank.
 - Siblings talk by TCP. A stream in memory would save their system calls, and one connection for each pair of machines would restore the batches.
 - Long messages between siblings take lanes. `PairBroker::begin_transfer` needs a frame to start the sender's chunks, and one by which that declines.
 - Each engine has windows for the whole port. Engines share it as TCP does, so on a slow link one with many transfers may miss promise 5.

@@ -67,6 +67,26 @@ bool has_overdue_member(const Machine& machine) {
   });
 }
 
+/// Visits the other engines of that one's agent.
+void for_each_sibling(Directory& directory, wire::MachineId engine, auto visit) {
+  const wire::EngineMap engines = directory.engines();
+  for (std::size_t index = 0; engines.covers(engine) && index < engines.per_machine(); ++index) {
+    const wire::MachineId id = engines.engine(engines.machine_of(engine), index);
+    if (id != engine) visit(directory[id]);
+  }
+}
+
+/// A cut parts whole machines. So if the path to one engine is in doubt, each engine here has to
+/// look at each one there. This tells the others, and has this one `look` at the rest.
+void share_doubt(Directory& directory, HeartbeatWriter& writer, const Machine& suspect, auto look) {
+  if (directory.is_sibling(suspect.id)) return;
+  for_each_sibling(directory, directory.self().id, [&](const Machine& sibling) {
+    writer.tell(sibling.id,
+                {.kind = wire::NoticeKind::look, .overdue = 1, .subject = suspect.agent_id});
+  });
+  for_each_sibling(directory, suspect.id, look);
+}
+
 }  // namespace
 
 Detector::Detector(Environment& environment, Directory& directory, Links& links)
@@ -351,8 +371,12 @@ void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at
   if (notice.subject.job != directory_.self().agent_id.job) return;
   Machine* subject = directory_.place_of(notice.subject);
   if (subject == nullptr || directory_.is_self(*subject)) return;
+  const auto look = [this](Machine& engine) { look_at(engine, true); };
   switch (notice.kind) {
     case wire::NoticeKind::look:
+      if (notice.hops_left == 0 && notice.overdue != 0 && directory_.is_sibling(sender.id))
+        for_each_sibling(directory_, subject->id, look);
+      [[fallthrough]];
     case wire::NoticeKind::warning: return hear_look(*subject, notice, sent_at, reminder);
     case wire::NoticeKind::departures: return departure_news_.hear(*subject, notice);
     case wire::NoticeKind::ended_tenures: return departure_news_.hear_of_tenures(*subject, notice);
@@ -364,6 +388,7 @@ void Detector::hear(Machine& sender, const wire::Notice& notice, Instant sent_at
       const auto age = static_cast<std::int32_t>(stamp_of(environment_.now) - notice.version);
       Instant& first = subject->gossip.first_contact_at;
       first = std::min(first, environment_.now - std::max(age, 0) * 1ms);
+      share_doubt(directory_, heartbeat_writer_, *subject, look);
       return hear_look(*subject, {.subject = notice.subject}, sent_at, reminder);
     }
     case wire::NoticeKind::ask_for_agent_id:
@@ -583,6 +608,10 @@ void Detector::raise_suspicion(Machine& machine) {
          .version = stamp_of(std::min(gossip.first_contact_at, environment_.now)),
          .subject = machine.agent_id},
         introducers);
+  }
+  if (!lost && (machine.neighbour || machine.link.is_in_use()) && (!in_tables || answers_others)) {
+    share_doubt(directory_, heartbeat_writer_, machine,
+                [this](Machine& engine) { look_at(engine, true); });
   }
   if (in_tables && (answers_others || machine.departures.empty())) return;
   const bool news = !lost || environment_.now - gossip.expired_at <= news_after_loss;

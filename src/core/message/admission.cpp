@@ -131,7 +131,10 @@ void Admission::update_block() {
   const std::uint64_t block = std::clamp<std::uint64_t>(reserve_ / 8, 1, largest_block);
   const std::uint64_t taken = taken_with(ring_capacity_);
   if (taken <= of_this_engine_ && of_this_engine_ - taken < 2 * block - 1) return;
-  const std::uint64_t before = std::exchange(of_this_engine_, taken + block - 1);
+  // The reserve of an endpoint that came late must not grow into what the others have set aside.
+  const std::uint64_t cap = environment_.settings.envelope_limit;
+  const std::uint64_t most = of_this_engine_ + cap - std::min(cap, of_all_engines_.load());
+  const std::uint64_t before = std::exchange(of_this_engine_, std::min(taken + block - 1, most));
   of_all_engines_ += of_this_engine_ - before;
 }
 

@@ -11,8 +11,10 @@
 # Control: `run.sh CHECKOUT 0` opens no further endpoint, and passes.
 . "$(dirname "$0")/../../lib.sh"
 native reserve.cpp
-timeout 100 "$orrery" run --machines 2 --ranks-per-machine 2 -- "$work/reserve" "${2:-1}" > "$work/out" 2>&1
-cat "$work/out"
-grep -q 'is stuck' "$work/out" && broken "an empty send waited for 5 s, to a rank with 0 envelopes waiting"
-grep -q 'completed' "$work/out" || cannot "the job did not run"
+for engines in 1 2; do
+  ORRERY_ENGINES=$engines timeout 100 "$orrery" run --machines 2 --ranks-per-machine 2 -- "$work/reserve" "${2:-1}" > "$work/out" 2>&1
+  cat "$work/out"
+  grep -q 'is stuck' "$work/out" && broken "an empty send waited for 5 s, to a rank with 0 envelopes waiting"
+  grep -q 'completed' "$work/out" || cannot "the job did not run"
+done
 held "an empty send to the rank with 0 envelopes completed"
