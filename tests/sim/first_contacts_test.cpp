@@ -84,6 +84,17 @@ TEST_F(FirstContacts, ACutOfThePairStillFailsBothEndsInTime) {
   EXPECT_EQ(events_, 2);
 }
 
+/// On such a link, each redial is under way for a tick or more before it is seen to be lost.
+TEST_F(FirstContacts, SoDoesAFirewallForTcpAloneOnALongerLink) {
+  world_.network.shape.latency = 40ms;
+  world_.network.drops = [](const Socket& /*socket*/, const Segment& /*segment*/) { return true; };
+  const Operation& there = world_.rank(0).send(world_.rank(far).id(), {});
+  const Operation& back = world_.rank(far + 1).send(world_.rank(1).id(), {});
+  world_.run_for(error_deadline);
+  EXPECT_TRUE(there.done() && !there.succeeded());
+  EXPECT_TRUE(back.done() && !back.succeeded());
+}
+
 TEST_F(FirstContacts, EverybodyStillHearsInTimeOfAMachineThatHasJustCrashed) {
   world_.network.shape.longest_hold = 2s;
   const wire::PeerId victim = world_.rank(far).id();

@@ -154,8 +154,9 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
   if (const auto knocked_at = environment_.network.take_answered_knock(machine.id))
     link.knocks.note_answer(*knocked_at);
   // A redial is heard also on a path that drops large packets, so a fresh one proves nothing.
-  const bool is_due = !link.greeted || (is_turn_ && now - link.dialled_at >= turn_interval);
-  if (is_due && waits_only_for_agent(machine)) {
+  const bool is_first_try = !link.greeted && link.stall.dialled_at < turn_interval;
+  const bool is_ripe = is_first_try || now - link.dialled_at >= turn_interval;
+  if (is_ripe && (is_turn_ || !link.greeted) && waits_only_for_agent(machine)) {
     // The other kernel's acknowledgements take the place of knocks, so it is given more to answer.
     link.knocks.note_answer(now - 3 * turn_interval);
     link.knocks.note_caller(now - 3 * turn_interval);
@@ -315,9 +316,12 @@ bool LinkWatchdog::waits_only_for_agent(const Machine& machine) {
   if (link.stall.age() < turn_interval || !links_.spares_peers()) return false;
   if (link.connection == ConnectionState::up)
     return !environment_.network.carried_in_stream(machine.id).has_undelivered;
-  if (link.connection == ConnectionState::dialling)
+  if (link.connection == ConnectionState::dialling) {
+    // The network never calls a dial unheard for which it makes further tries itself.
+    if (machine.has_long_link() && !links_.are_many()) return false;
     return !environment_.network.dial_is_unheard(machine.id) &&
            !environment_.network.carried_in_stream(machine.id).backs_off;
+  }
   // A dialler that has been asked for a first connection times it from the same moment as this end.
   return !link.greeted && !links_.dials(machine) &&
          environment_.now - machine.gossip.answered_for <= link.stall.age();
