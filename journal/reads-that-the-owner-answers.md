@@ -30,7 +30,7 @@ With a rank on every core, each read needed one or two agents, and so a loan of 
 ## What failed
 
 - The first version had a class for each direct connection, with its own time-outs. One class for both ways, which shares the watch over chunks, was shorter.
-- **Reads first avoided any thread that had lately computed for long.** That took in every benchmark, since each fills its buffers first. Now a stretch counts only if it follows a test. For a while the end of the last burst decided instead, which let the first reads of each Larkspur step through.
+- **Reads first avoided any thread that had lately computed for long.** That took in every benchmark, since each fills its buffers first. Now the end of the last burst decides, and a stretch counts only if it follows a test. Going by the stretches alone was tried again, in d7cc76e4. Eight reads beside compute then took 185 to 204 us at 2x4, as if no owner were asked.
 - **Through MPI the first version gained little, and sometimes lost.** A rank that had finished waited in an allreduce, at the messages' endpoint, while its regions were at the windows'. So a thread that waits now answers for all endpoints of its process.
 - Asking a neighbour that wasn't looking cost the short Larkspur step 0.2 ms, in time-outs. A neighbour is now asked only if its channel shows a thread that waits or tests.
 - **A first read of a neighbour ended the endpoint if the heap was dry,** since the record of a pair did not come from the reserve. The table of requests found that.

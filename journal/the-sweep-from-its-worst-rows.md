@@ -17,7 +17,8 @@ The later build had all the trials of this page but the wait for window. It also
 | The cases of 8 B alone | 1.94, then 2.16 | 1.00, then 1.10 | 1.24, then 1.16 |
 
 So the mean has not moved. The full Larkspur step took 490 to 504 ms before, and 492 to 497 after. The short one took 14.6 to 14.9, and 14.9 to 15.1.
-In that build a thread that overlaps still asked owners for its first reads after a wait, and copied its first blocks for a direct connection. It now does neither.
+A second comparison, of d7cc76e4 by the medians of three runs, gave 1.24, 1.17 and 1.37 against 1.30, 1.34 and 1.57. The first run of the older build was disturbed, so part of that gain is noise.
+There the full step took 486 to 500 ms against 484 to 489, and the short one 14.3 to 14.8 against 14.2 to 14.7.
 
 ## What was kept
 
@@ -26,7 +27,6 @@ In that build a thread that overlaps still asked owners for its first reads afte
 | The last eight blocks of 64 KB to 2 MB for packed copies are kept. `free` gave them back to the kernel, so each message faulted its pages in again. | A vector of 900 KB, 1x4 | 2,469 | 491 | 457 |
 | | The same, 2x2 | 3,508 | 1,804 | 816 |
 | Records through a ring, up to the origin's budget | A put of 1 MB, 1x4 | 700 | 183 | 365 |
-| Between machines, a get of 16 to 64 KB is a read, which [its owner answers](reads-that-the-owner-answers.md). A burst of records' answers overran the connection. | 64 gets of 40 KB, each, 2x2 | 58 | 35 | 23 |
 | A long post counts as being in the library, and a full ring waits for a receiver that is | 300 KB to each of three ranks, 1x4 | 191 | 133 | 222 |
 | | 16 messages of 100 KB, each, 1x4 | 41 | 27 | 28 |
 
@@ -45,6 +45,7 @@ On this processor the instruction was as quick or quicker in 15 of 16 trials of 
 | **Direct messages of up to 2 MB,** which only a waiting receive may take, so that no budget has to hold them. It is in 2170bc1f. | Busy, 2x2: 1 MB one way took 324 against 743, and Open MPI 360. Over 28 cases of 670 KB to 2 MB the mean went from 1.94 to 1.51. Quiet, the rows of 1 to 3 MB went from 1.40 to 1.46 at 2x4, and from 1.80 to 1.67 at 4x2, as did all others. |
 | A long post reads its acknowledgements while the window is full. It is d1351167. | 1.305 before and 1.311 after, over 37 cases. Streams leave their connection because the receiver declines, and not for want of window. |
 | Records of any length between machines, and a step between two long puts, so that both ends take what arrives | Busy, 64 puts of 40 KB took 33 against 54. Quiet, they gained nothing, and a put of a vector became about twice as slow, since each short record left by itself. |
+| Between machines, a get of 16 to 64 KB is always a read | Busy, 64 gets of 40 KB took 35 each against 58. Quiet, in d7cc76e4, they took six times as long as on Open MPI, which is more than before. |
 | Link-time optimization of the library | GCC 12 had not finished the link after 18 minutes of CPU. The functions marked `flatten` may be why. |
 
 The long direct messages are the most promising. Their gain has yet to be shown on a quiet machine, with cases that outlast the growth of the window.

@@ -26,6 +26,10 @@ class DirectConnections {
     return !parts_.receiver.is_neighbour(command.peer) &&
            send_to_other_machine(command, payload, now);
   }
+  /// Whether an owner might answer a read sooner than its agent, and the poster is likely to care.
+  [[nodiscard]] bool is_worth_asking_owner() const {
+    return policy_.is_in_hurry() && !policy_.prefers_agent(0, true);
+  }
   /// For a read that suits ShortReads. False if the caller has to submit the command.
   bool read(const wire::AccessCommand& command);
   [[nodiscard]] bool is_connected_to(wire::PeerId peer) const { return place_of(peer).has_value(); }

@@ -31,6 +31,7 @@ class DirectPolicy {
   /// A thread has had nothing else to do from that time on. It is the latest time if the thread has
   /// gone on computing.
   void end_burst(Instant at) {
+    is_in_hurry_ = at != Instant::max();
     if (burst_.could_hold_since) {
       // The test has written what was held, but the agent would have cost that thread less.
       const Duration delay =
@@ -40,6 +41,7 @@ class DirectPolicy {
     }
     burst_ = {.number = burst_.number + 1};
   }
+  [[nodiscard]] bool is_in_hurry() const { return is_in_hurry_; }
   /// Whether a message may stay unwritten until the burst ends.
   [[nodiscard]] bool may_hold() const { return balance_ > Duration{}; }
 
@@ -180,6 +182,7 @@ class DirectPolicy {
   std::uint64_t window_bytes_ = first_window_bytes;
   std::uint64_t in_flight_bytes_ = 0;
   std::uint64_t exchanged_bytes_ = 0;
+  bool is_in_hurry_ = false;
   bool was_ever_late_ = false;
   bool has_polling_agent_ = false;
   bool has_sent_since_lateness_ = false;

@@ -11,8 +11,6 @@ constexpr std::size_t short_access = 16 << 10;
 /// Up to here they still do if the target is waiting in MPI. Through a ring, all that fits into the
 /// budget does.
 constexpr std::size_t longest_in_records = 512 << 10;
-/// Its owner answers such a read, and is asked for no more at once than a direct connection takes.
-constexpr std::size_t longest_short_read = 64 << 10;
 
 int error_of(const Result<Completion>& outcome) {
   if (outcome) return MPI_SUCCESS;
@@ -48,8 +46,6 @@ bool Origin::prefers_records(Ledger& ledger, const PlainAccess& access) const {
   const std::size_t length = access.bytes.size();
   if (length < short_access && (!access.reads || ledger.has_records())) return true;
   const Outlet* ring = roster_.outlet_to(access.target);
-  if (ring == nullptr && access.reads && length >= short_access && length <= longest_short_read)
-    return false;
   if (length > (ring != nullptr ? budget : longest_in_records) || access.request != nullptr ||
       (ring != nullptr && ring->is_stalled) || ledger.policy.take_transfer())
     return false;

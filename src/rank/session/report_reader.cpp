@@ -191,26 +191,30 @@ std::uint64_t ReportReader::ask_for_echo() {
   return echo;
 }
 
-bool ReportReader::send_directly(wire::SendCommand& command, ByteView payload,
-                                 std::optional<Instant> end_of_last_burst) {
+template <typename Post>
+bool ReportReader::post_directly(std::optional<Instant> end_of_last_burst, Post post) {
   bool is_sent = false;
   run_matcher([&] {
     if (end_of_last_burst) direct_->end_burst(*end_of_last_burst);
     const Instant now = Clock::now();
-    is_sent = direct_->send(command, payload, now);
+    is_sent = post(now);
     if (is_sent) direct_->discount(Clock::now() - now);
     if (direct_->has_unwritten()) holds_sends_.store(true, std::memory_order_relaxed);
   });
   return is_sent;
 }
 
-bool ReportReader::ask_owner(const wire::AccessCommand& command) {
-  bool is_asked = false;
-  run_matcher([&] {
-    is_asked = pairs_->read(command) || direct_->read(command);
-    if (direct_->has_unwritten()) holds_sends_.store(true, std::memory_order_relaxed);
+bool ReportReader::send_directly(wire::SendCommand& command, ByteView payload,
+                                 std::optional<Instant> end_of_last_burst) {
+  return post_directly(end_of_last_burst,
+                       [&](Instant now) { return direct_->send(command, payload, now); });
+}
+
+bool ReportReader::ask_owner(const wire::AccessCommand& command,
+                             std::optional<Instant> end_of_last_burst) {
+  return post_directly(end_of_last_burst, [&](Instant /*now*/) {
+    return direct_->is_worth_asking_owner() && (pairs_->read(command) || direct_->read(command));
   });
-  return is_asked;
 }
 
 std::size_t ReportReader::read_directly(Caller caller, Instant now) {

@@ -155,7 +155,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   bool send_directly(wire::SendCommand& command, ByteView payload,
                      std::optional<Instant> end_of_last_burst);
   /// False if the caller has to submit the command.
-  bool ask_owner(const wire::AccessCommand& command);
+  bool ask_owner(const wire::AccessCommand& command, std::optional<Instant> end_of_last_burst);
   /// Null without a matcher.
   auto* readable_regions() { return pairs_ ? &pairs_->reads().readable_regions() : nullptr; }
   /// Any thread may ask. It may also hold once they have been written.
@@ -202,6 +202,8 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
       give_up();
     }
   }
+  template <typename Post>
+  bool post_directly(std::optional<Instant> end_of_last_burst, Post post);
   bool has_message_for(const wire::ReceiveCommand& command);
   /// Comes before each step that takes something in, which may need so much beyond the usual.
   bool finds_memory(std::size_t further_bytes);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "rank/session/session.hpp"
-#include "rank/session/test_policy.hpp"
 
 namespace orrery::rank {
 
@@ -96,10 +95,8 @@ inline RequestState& Session::submit(const Intent& intent, Command& command, Byt
     request.mark = has_left ? 1 : 0;
     if (!has_left) commands_.write(bytes_of(command), rides_along ? copy : ByteView{});
   } else if constexpr (std::is_same_v<Command, wire::AccessCommand>) {
-    // The agents' batches cost a thread that overlaps less, and one with its own core is as quick.
-    const bool is_asked = !test_policy.overlaps() && waits_.layout() != wire::CoreLayout::spare &&
-                          core::ShortReads::suits(command) && !is_starved() &&
-                          reports_.ask_owner(command);
+    const bool is_asked = core::ShortReads::suits(command) && !is_starved() &&
+                          reports_.ask_owner(command, progress_.take_end_of_burst());
     is_asked ? progress_.watch_transfers(Clock::now()) : write(command);
   } else if constexpr (is_receive<Command>) {
     if (!sightings_.empty()) sightings_.note_posted(command);

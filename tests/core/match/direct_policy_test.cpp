@@ -66,9 +66,9 @@ TEST(DirectPolicy, BlocksThatNoConnectionTakesEarnNoCredit) {
 TEST(DirectPolicy, ABurstWhoseThreadGoesOnComputingIsInNoHurry) {
   DirectPolicy policy(0);
   burst(policy, 10, 20, 30us);
-  EXPECT_TRUE(policy.may_hold());
+  EXPECT_TRUE(policy.may_hold() && policy.is_in_hurry());
   burst(policy, 10, 20, Duration::max());
-  EXPECT_FALSE(policy.may_hold());
+  EXPECT_FALSE(policy.may_hold() || policy.is_in_hurry());
 }
 
 TEST(DirectPolicy, SlowWritesDoNotKeepABurstFromBeingHeld) {

@@ -27,7 +27,8 @@ bool Direct::send(wire::SendCommand& command, Operation& operation) {
 
 bool Direct::read(const wire::AccessCommand& command) {
   if (!world_.messages_before_connection) return false;
-  if (has_bad_luck(4) || !connections().read(command)) return false;
+  connections().end_burst(has_bad_luck(4) ? Instant::max() : Instant{});
+  if (!connections().is_worth_asking_owner() || !connections().read(command)) return false;
   if (!has_bad_luck(3)) connections().write_held();
   return true;
 }
