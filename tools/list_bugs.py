@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Rewrites the open bugs in docs/limits.md and the journal's index, from tests/cases and journal/.
+"""Rewrites the lists of open bugs and the journal's index, from tests/cases and journal/.
 
 A file tests/cases/AREA/NAME/open has one of the KINDS on its first line, and then what a user must know.
 With --check nothing is written, and the status is 1 if a list is out of date or a case has no page."""
@@ -11,8 +11,11 @@ ROOT = Path(__file__).resolve().parents[1]
 CASES = ROOT / "tests" / "cases"
 JOURNAL = ROOT / "journal"
 LIMITS = ROOT / "docs" / "limits.md"
+ALL_BUGS = CASES / "open-bugs.md"
 # Worst first.
 KINDS = ["Wrong answers and lost data", "Security", "Hangs and crashes", "Late errors and false losses", "Late transfers", "Other"]
+# The manual lists those that can cost an answer, or the job.
+GRAVE_KINDS = KINDS[:3]
 BEGIN, END = "<!-- tools/list_bugs.py writes from here. -->\n", "<!-- It writes up to here. -->\n"
 
 
@@ -24,21 +27,19 @@ def open_bugs():
         yield marker.parent.relative_to(CASES), kind, " ".join(text.split())
 
 
-def entries(kind):
-    return [f"- {text} Test: [`{case.name}`](../tests/cases/{case}/run.sh)." for case, its_kind, text in open_bugs() if its_kind == kind]
-
-
-def by_kind(entries_of):
-    return [line for kind in KINDS if entries_of(kind) for line in (f"### {kind}", "", *entries_of(kind), "")]
+def by_kind(kinds, folder):
+    """`folder` leads from the page to the cases."""
+    lines = []
+    for kind in kinds:
+        entries = [f"- {text} Test: [`{case.name}`]({folder}{case}/run.sh)." for case, its_kind, text in open_bugs() if its_kind == kind]
+        if entries:
+            lines += [f"### {kind}", "", *entries, ""]
+    return lines
 
 
 def with_list(path, lines):
     before, rest = path.read_text().split(BEGIN)
     return before + BEGIN + "\n" + "\n".join(lines) + "\n" + END + rest.split(END)[1]
-
-
-def limits():
-    return with_list(LIMITS, by_kind(entries))
 
 
 def page_of(case):
@@ -70,7 +71,12 @@ def index():
 def main():
     pages = [page_of(script.parent) for script in sorted(CASES.glob("*/*/run.sh"))]
     faults = [f"{page.relative_to(ROOT)} is missing" for page in pages if not page.exists()]
-    for path, text in ((LIMITS, limits()), (JOURNAL / "README.md", index())):
+    texts = {
+        LIMITS: with_list(LIMITS, by_kind(GRAVE_KINDS, "../tests/cases/")),
+        ALL_BUGS: with_list(ALL_BUGS, by_kind(KINDS, "")),
+        JOURNAL / "README.md": index(),
+    }
+    for path, text in texts.items():
         if "--check" not in sys.argv:
             path.write_text(text)
         elif not path.exists() or path.read_text() != text:
