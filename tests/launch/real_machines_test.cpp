@@ -511,7 +511,9 @@ TEST_F(RealMachines, ALeaveNamesTheRankWhoseMachineCannotBeTold) {
   ASSERT_TRUE(eventually([&] { return first.family().empty(); }));
   std::ofstream(scratch_ / "go") << "go\n";
   EXPECT_EQ(second.wait(), 1);
-  EXPECT_EQ(second.errors(), "orrery: machine 0 is gone\n");
+  EXPECT_THAT(second.errors(),
+              testing::MatchesRegex("orrery-agent: machine 1 drops machine 0 [^\n]*\n"
+                                    "orrery: machine 0 is gone\n"));
   EXPECT_THAT(second.output(), testing::ContainsRegex("leave.*rank 0"));
 }
 

@@ -43,10 +43,11 @@ TEST_F(Allocations, NoneOnceWarm) {
     return allocations - before;
   };
   EXPECT_GT(allocations_in(1), 0) << "the provider's allocations are not being counted";
-  EXPECT_EQ(allocations_in(6), 0) << "through the agent";
-  // The pair's 16th message has its ring set up, which happens once. The progress thread, whose
-  // allocations are not counted, may do a part of that.
-  EXPECT_LE(allocations_in(4), 8);
+  EXPECT_EQ(allocations_in(4), 0) << "through the agent";
+  // The pair's 16th message or read has its ring set up, and the first read in that ring one for
+  // the answers. Each happens once. The progress thread, whose allocations are not counted, may do
+  // a part of that.
+  EXPECT_LE(allocations_in(6), 2 * 8);
   EXPECT_EQ(allocations_in(200), 0) << "through the ring";
 }
 
