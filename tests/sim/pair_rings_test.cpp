@@ -30,6 +30,23 @@ TEST(Simulation, PairRingsKeepThePromises) {
   EXPECT_GT(messages, 50 * seeds);
 }
 
+TEST(Simulation, ShardsKeepThePromises) {
+  std::uint64_t messages = 0;
+  for (std::uint64_t seed = 0; seed < seeds / 2; ++seed) {
+    const TrialPlan plan{.seed = seed,
+                         .stops = seed % 6 == 3,
+                         .leavers = seed % 6 == 4,
+                         .pairs = true,
+                         .shards = true};
+    const TrialResult result = run_trial(plan);
+    EXPECT_EQ(result.violation, "")
+        << "replay with: simulate --verbose --pairs --shards --seed " << seed
+        << (plan.stops ? " --stops" : "") << (plan.leavers ? " --leavers" : "");
+    messages += result.shard_messages;
+  }
+  EXPECT_GT(messages, seeds / 2);
+}
+
 std::string first_violation(Pairs::Bug bug) {
   for (std::uint64_t seed = 0; seed < 400; ++seed) {
     TrialPlan plan{

@@ -24,6 +24,7 @@ int main(int count, char** arguments) {
   app.add_flag("--piles", plan.piles, "favour long lines at a small cap on envelopes");
   app.add_flag("--addresses", plan.addresses, "favour addresses that outrun news of a restart");
   app.add_flag("--pairs", plan.pairs, "give neighbours pair rings, and favour their messages");
+  app.add_flag("--shards", plan.shards, "with --pairs, give contexts rings and shards of their own");
   app.add_flag("--direct", plan.direct, "give pairs direct connections, and favour their messages");
   app.add_flag("--suspensions", plan.suspensions, "favour suspensions of the whole job");
   app.add_flag("--cards", plan.cards, "give slices the rules of a real card");
@@ -44,6 +45,7 @@ int main(int count, char** arguments) {
     const sim::TrialResult result = sim::run_trial(plan);
     total.operations += result.operations;
     total.pair_messages += result.pair_messages;
+    total.shard_messages += result.shard_messages;
     total.direct_messages += result.direct_messages;
     total.faults += result.faults;
     total.slowest_error = std::max(total.slowest_error, result.slowest_error);
@@ -64,6 +66,7 @@ int main(int count, char** arguments) {
              total.operations, total.faults, total.slowest_error / 1ms, failures);
   if (plan.piles) fmt::print("{} seeds reached the cap on envelopes\n", at_cap);
   if (plan.pairs) fmt::print("{} messages went through pair rings\n", total.pair_messages);
+  if (plan.shards) fmt::print("{} of them were matched in shards\n", total.shard_messages);
   if (plan.direct) fmt::print("{} messages went directly\n", total.direct_messages);
   if (by_open_bugs > 0) fmt::print("{} of those failed only by open bugs\n", by_open_bugs);
   return failures == 0 ? 0 : 1;

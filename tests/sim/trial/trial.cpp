@@ -28,7 +28,7 @@ void name_seed_on_crash(const TrialPlan& plan) {
                   plan.machines, plan.stops ? " --stops" : "", plan.flaps ? " --flaps" : "",
                   plan.leavers ? " --leavers" : "", plan.holdups ? " --holdups" : "",
                   plan.stints ? " --stints" : "", plan.piles ? " --piles" : "",
-                  plan.addresses ? " --addresses" : "", plan.pairs ? " --pairs" : "",
+                  plan.addresses ? " --addresses" : "", plan.shards ? " --pairs --shards" : plan.pairs ? " --pairs" : "",
                   plan.direct ? " --direct" : "", plan.suspensions ? " --suspensions" : "",
                   plan.offloads ? " --offloads" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
@@ -90,6 +90,8 @@ Layout some_layout(const TrialPlan& plan) {
     layout.settings.unexpected_bytes = random.one_of({16, 64, 256, 8192}) * kibibyte;
     layout.settings.envelope_limit = random.one_of({512, 2048, 1 << 21});
     layout.settings.protocol = Protocol::automatic;
+    layout.shards = plan.shards;
+    if (plan.shards) layout.settings.unexpected_bytes *= 16;
   }
   if (plan.direct) {
     if (plan.machines == 0) layout.machines = std::min<std::size_t>(layout.machines, 3);
@@ -147,9 +149,11 @@ class Trial {
     world_.verdict(true);
     end_job();
     std::uint64_t pair_messages = 0;
+    std::uint64_t shard_messages = 0;
     std::uint64_t direct_messages = 0;
     for (const Process& process : world_.processes) {
       pair_messages += process.library().status.pair_messages;
+      shard_messages += process.library().pairs().shard_messages;
       direct_messages += process.library().direct().successes();
     }
     return {world_.verdict(),
@@ -161,6 +165,7 @@ class Trial {
             world_.progress.timings(),
             world_.resources.reached_cap(),
             pair_messages,
+            shard_messages,
             direct_messages};
   }
 

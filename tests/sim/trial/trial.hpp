@@ -25,6 +25,7 @@ struct TrialPlan {
   bool piles = false;        ///< Favours long lines at a small cap on envelopes.
   bool addresses = false;    ///< Favours addresses that tell of a restart before the stream does.
   bool pairs = false;        ///< Gives neighbours pair rings, and favours their small messages.
+  bool shards = false;       ///< With those, gives contexts rings and shards of their own.
   Pairs::Bug pair_bug = Pairs::Bug::none;
   bool direct = false;  ///< Gives pairs direct connections, and favours their small messages.
   Direct::Bug direct_bug = Direct::Bug::none;
@@ -49,6 +50,7 @@ struct TrialResult {
   Timings timings;
   bool reached_cap = false;
   std::uint64_t pair_messages = 0;
+  std::uint64_t shard_messages = 0;
   std::uint64_t direct_messages = 0;  ///< Those whose sends have succeeded without an agent.
 };
 

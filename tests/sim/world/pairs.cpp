@@ -53,6 +53,7 @@ core::PairRings& Pairs::rings() {
   if (!rings_) {
     rings_.emplace(static_cast<PairHost&>(*this), matcher_, status_, words_, process_.id(),
                    world_.messages_before_ring.value_or(0));
+    if (world_.has_shards) rings_->sender().separate_contexts();
   }
   return *rings_;
 }
@@ -142,6 +143,34 @@ std::optional<wire::CompletionReport> Pairs::offer(const wire::SendCommand& comm
   ++accepted_offers;
   world_.timeline.trace("{} was offered and accepted", operation);
   return wire::success_of(command, *taker);
+}
+
+/// The application then tests it a few times, at ever longer intervals.
+bool Pairs::keep_in_shard(const wire::ReceiveCommand& command) {
+  if (!world_.has_shards || process_.is_attaching() || command.mode != wire::ReceiveMode::take ||
+      command.waits == 0 || command.buffer.length > wire::inline_limit) {
+    return false;
+  }
+  rings().receiver().delegate_for(command);
+  if (!rings().receiver().keep(command)) return false;
+  const std::size_t shard = core::PairReceiver::shard_of(command.context);
+  for (Duration delay = 1us; delay < 20ms; delay *= 4)
+    world_.timeline.after(delay, [this, shard] { match_in_shard(shard); });
+  return true;
+}
+
+void Pairs::match_in_shard(std::size_t shard) {
+  if (process_.halted() || process_.state == Process::State::dead ||
+      process_.agent().state() != Agent::State::running) {
+    return;
+  }
+  const auto deliver = [&](const wire::CompletionReport& report, ByteView payload) {
+    if (!process_.write(report.address, payload)) return false;
+    process_.library().complete(report);
+    ++shard_messages;
+    return true;
+  };
+  if (!rings().receiver().match(shard, deliver)) rings().receiver().recall(shard);
 }
 
 void Pairs::look_at_offer() {
