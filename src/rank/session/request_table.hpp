@@ -43,10 +43,10 @@ struct alignas(cache_line_bytes) RequestState {
   bool announced = false;  ///< `mark` is a cookie, to be listed when the request has finished.
   bool listed = false;
   Rank peer;                                    ///< As posted.
-  [[no_unique_address]] Completion completion;  ///< The next two fit into its padding.
-  /// The shard in which it waits or has finished, and to which it then goes back.
-  std::atomic<std::uint8_t> shard = no_shard;
-  wire::PeerId charged;  ///< The peer whose share of the budget holds `copy`.
+  [[no_unique_address]] Completion completion;  ///< The next three fit into its padding.
+  std::uint8_t shard = no_shard;  ///< The one that gets it for its next post, once it is dropped.
+  std::atomic<bool> waits_in_shard = false;  ///< Until it is recalled, even if it has finished.
+  wire::PeerId charged;                      ///< The peer whose share of the budget holds `copy`.
 
   Members* members = nullptr;  ///< Held while a wildcard needs them to name its source.
   const char* detail = "";

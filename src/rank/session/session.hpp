@@ -201,7 +201,7 @@ class Session final : ReportSink, TaskSink {
   /// Under the lock.
   void wake_sleepers() { progress_.wake_sleepers(); }
   bool wait(RequestState& request, const Deadline& deadline = Deadline(forever)) {
-    return (request.shard != RequestState::no_shard && wait_in_shard(request, deadline)) ||
+    return (request.waits_in_shard && wait_in_shard(request, deadline)) ||
            wait_until([&] { return request.finished(); }, deadline);
   }
   /// Must come before any other way of waiting for it.
@@ -396,7 +396,7 @@ class Session final : ReportSink, TaskSink {
   bool match_in_shard(std::size_t shard);
   bool give_back_to_shard(RequestState& request);
   void note_recalled(wire::RequestId request) override {
-    requests_[request].shard = RequestState::no_shard;
+    requests_[request].waits_in_shard = false;
   }
 
   // Offers (session_offers.cpp). These may put the lock down too.

@@ -29,7 +29,8 @@ inline RequestState& Session::begin(const Intent& intent) {
   request.operation = intent.operation;
   request.claims = intent.claims;
   request.announced = false;
-  request.shard.store(RequestState::no_shard, std::memory_order_relaxed);
+  request.shard = RequestState::no_shard;
+  request.waits_in_shard.store(false, std::memory_order_relaxed);
   request.peer = intent.peer;
   request.detail = "";
   tasks_.note_posted(request.id);

@@ -145,7 +145,7 @@ RequestState& Session::send(const Intent& intent, wire::SendCommand& command, By
     RequestState& request = begin_finished(intent);
     const Incarnation receiver = reports_.pairs()->sender().incarnation_of(command);
     fill_in(request.completion, wire::success_of(command, receiver), intent.peer);
-    request.shard.store(note_sender(command), std::memory_order_relaxed);
+    request.shard = note_sender(command);
     return request;
   }
   if (const Prospect prospect = prospect_of_offer(intent, command); prospect != Prospect::none) {

@@ -2,6 +2,7 @@
 // than that of its shard. Anything unusual goes the usual way, so nothing fails here.
 // journal/shards-for-threads.md has the reasons and the alternatives.
 #include "rank/memory/page_check.hpp"
+#include "rank/session/post_patience.hpp"
 #include "rank/session/session.hpp"
 
 namespace orrery::rank {
@@ -31,17 +32,16 @@ inline RequestState& Session::begin_in_shard(std::size_t shard, const Intent& in
   request.operation = intent.operation;
   request.peer = intent.peer;
   request.matched = false;
+  request.waits_in_shard.store(intent.operation == Operation::receive, std::memory_order_relaxed);
   request.copy = {};
   return request;
 }
 
-/// Only those that have succeeded are of a shard in the end.
 bool Session::give_back_to_shard(RequestState& request) {
   constexpr std::size_t most_spares = 512;
-  const std::size_t shard = request.finished() ? request.shard.load() : RequestState::no_shard;
-  if (shard == RequestState::no_shard) return false;
-  const auto held = lock_.lock_shard(shard);
-  Spares& spares = spares_[shard];
+  if (!request.finished()) return false;
+  const auto held = lock_.lock_shard(request.shard);
+  Spares& spares = spares_[request.shard];
   if (request.announced || request.cause != Cause::none || disowned_ || spares.count == most_spares)
     return false;
   request.next = std::exchange(spares.first, &request);
@@ -92,7 +92,8 @@ bool Session::keep_in_shard(RequestState& request, const wire::ReceiveCommand& c
     is_kept = receiver.keep(command);
   });
   if (!is_kept) return false;
-  request.shard.store(PairReceiver::shard_of(command.context), std::memory_order_relaxed);
+  request.shard = PairReceiver::shard_of(command.context);
+  request.waits_in_shard = true;
   return shard_hints.receives = true;
 }
 
@@ -131,28 +132,27 @@ bool Session::match_in_shard(std::size_t shard) {
 
 /// Only the matcher's receives can wake a thread, so one that may sleep first has its own recalled.
 bool Session::wait_in_shard(RequestState& request, const Deadline& deadline) {
-  constexpr Duration patience = 50us;
   constexpr int looks_at_shard = 64;
-  std::optional<Deadline> end;
-  for (int looks = 1; !request.finished(); ++looks, spin_pause()) {
-    const std::size_t shard = request.shard;
-    if (shard == RequestState::no_shard || !match_in_shard(shard)) break;
+  std::optional<PostPatience> patience;
+  for (int looks = 1; request.waits_in_shard && !request.finished(); ++looks) {
+    if (!match_in_shard(request.shard)) break;
     if (request.finished() || deadline.immediate()) return request.finished();
+    spin_pause();
     if (looks % looks_at_shard != 0) continue;
-    if (!end) end.emplace(patience);
-    if (end->passed() || deadline.passed()) break;
+    if (!patience) patience.emplace(50us, waits_.layout());
+    if (!patience->lasts(true) || deadline.passed()) break;
     if (!progress_.has_burst_ended()) progress_.end_burst(false);
-    progress_.poll();
+    progress_with_sockets();
+    waits_.pause();
   }
   recall_from_shard(request);
   return request.finished();
 }
 
 void Session::recall_from_shard(const RequestState& request) {
-  const std::size_t shard = request.shard;
-  if (shard == RequestState::no_shard || request.finished()) return;
+  if (!request.waits_in_shard || request.finished()) return;
   const Lock held(lock_);
-  reports_.with_receiver([&](PairReceiver& receiver) { receiver.recall(shard); });
+  reports_.with_receiver([&](PairReceiver& receiver) { receiver.recall(request.shard); });
 }
 
 }  // namespace orrery::rank

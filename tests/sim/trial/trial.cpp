@@ -23,14 +23,16 @@ void print_crash_note() {
 }
 
 void name_seed_on_crash(const TrialPlan& plan) {
-  crash_note =
-      fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}{}{}{}{}{}\n", plan.seed,
-                  plan.machines, plan.stops ? " --stops" : "", plan.flaps ? " --flaps" : "",
-                  plan.leavers ? " --leavers" : "", plan.holdups ? " --holdups" : "",
-                  plan.stints ? " --stints" : "", plan.piles ? " --piles" : "",
-                  plan.addresses ? " --addresses" : "", plan.shards ? " --pairs --shards" : plan.pairs ? " --pairs" : "",
-                  plan.direct ? " --direct" : "", plan.suspensions ? " --suspensions" : "",
-                  plan.offloads ? " --offloads" : "");
+  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}{}{}{}{}{}\n",
+                           plan.seed, plan.machines, plan.stops ? " --stops" : "",
+                           plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "",
+                           plan.holdups ? " --holdups" : "", plan.stints ? " --stints" : "",
+                           plan.piles ? " --piles" : "", plan.addresses ? " --addresses" : "",
+                           plan.shards  ? " --pairs --shards"
+                           : plan.pairs ? " --pairs"
+                                        : "",
+                           plan.direct ? " --direct" : "", plan.suspensions ? " --suspensions" : "",
+                           plan.offloads ? " --offloads" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();

@@ -22,7 +22,7 @@ struct Layout {
   /// After so many messages a pair asks for a ring. Without it, all go through the agent.
   std::optional<std::uint32_t> messages_before_ring;
   std::optional<std::uint32_t> messages_before_connection;  ///< The same for a direct connection.
-  bool shards = false;  ///< Whether contexts get rings of their own, and those are delegated.
+  bool shards = false;   ///< Whether contexts get rings of their own, and those are delegated.
   bool attached = true;  ///< Whether the ranks are there from the start.
   std::uint64_t seed = 0;
   bool verbose = false;  ///< Whether to print every event.
