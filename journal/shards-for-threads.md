@@ -1,9 +1,7 @@
 # Shards for threads
 
-**Decision.** MPI's component takes no common lock for the program's messages. The threads of an endpoint still share the library's lock.
-
-Shards that remove it were built and tested, and meet their aim with four threads. They are **not in the library,** as they add about 620 lines. The commit "rank: threads in separate contexts have rings, receives and locks of their own" and those after it have the code, the tests and the documents.
-There a busy context gets a pair ring of its own, and its receives wait beside that ring, under the lock of one of 16 shards.
+**Decision.** A context whose threads are busy gets a pair ring of its own, and its receives wait beside that ring, under the lock of a shard. MPI's component takes no common lock for the program's messages.
+[The data path](../docs/data-path.md#shards) has the rules.
 
 ## The problem
 
@@ -19,7 +17,7 @@ The ceiling was measured first. Four pinned threads with an endpoint each passed
 | Shards by context and tag, with side rings behind each pair ring | Built earlier: 4.5 to 9.1 M/s against 26.1 for ranks. A tag mask spans such shards, so they needed permits, a time in each record and a merge. They fell back on one common ring, and were charged to no budget. |
 | A hidden endpoint for each shard | Argued. `with_context` exchanges no addresses, the budgets multiply, and [two endpoints can disagree about a loss](bugs/mpi/mpi-rank-is-lost-to-messages-but-not-to-windows.md). |
 | A matcher and rings to the agent for each shard | Argued. Every notice of a peer becomes a barrier across matchers, and the agent would count credit for each. It is the only one that helps between machines. |
-| **Ordinary pair rings, named by context, and a list of receives beside each** | Built, and the best. The broker's budgets, sealing, arming and order apply as they are. Contexts have no order among them, so nothing is merged. |
+| **Ordinary pair rings, named by context, and a list of receives beside each** | Chosen. The broker's budgets, sealing, arming and order apply as they are. Contexts have no order among them, so nothing is merged. |
 
 Three choices keep it small:
 
@@ -30,7 +28,7 @@ Three choices keep it small:
 A waiting thread at first had its receive recalled after 50 us. With 16 threads each recall shut the other 15 shards, whose waits then ran out too: 15.5 to 37.7 M/s against 54 for ranks.
 It now stays for 1 ms where the ranks have cores of their own, and lends its core from there.
 
-In MPI, communicators with the same members had one context. With the shards they take turns in 16. In the component as it is, each thread has a shelf for its transfers, and a transfer is locked by itself, so a thread that waits holds nothing that others need.
+In MPI, communicators with the same members had one context. They now take turns in 16. Each thread has a shelf for its transfers, and a transfer is locked by itself, so a thread that waits holds nothing that others need.
 
 ## Measurements
 
