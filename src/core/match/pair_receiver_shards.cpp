@@ -97,7 +97,6 @@ bool PairReceiver::count_matches(Ring& ring) {
 }
 
 void PairReceiver::recall_rivals_of(const wire::ReceiveCommand& receive) {
-  if (delegated_count_ == 0) return;
   if (receive.source == wire::any_peer) return recall(shard_of(receive.context));
   if (Ring* ring = find_delegated(receive)) recall(*ring);
 }

@@ -64,7 +64,7 @@ class PairRings {
       reads().repeat_all();
     }
     if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) {
-      receiver_.recall_rivals_of(command);
+      if (receiver_.has_had_ring_of_context()) receiver_.recall_rivals_of(command);
       if (command.waits == 0) receiver_.poll_all();
     } else if constexpr (std::is_same_v<Command, wire::StopReceivingCommand> ||
                          std::is_same_v<Command, wire::LeaveCommand>) {

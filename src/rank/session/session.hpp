@@ -438,7 +438,7 @@ class Session final : ReportSink, TaskSink {
   std::atomic<Epoch> epoch_;
   ChannelView channel_;
 
-  alignas(cache_line_bytes) SessionLock lock_{channel_->progress_wanted};
+  SessionLock lock_{channel_->progress_wanted};
   CommandWriter commands_{*channel_, channel_.command_flag(), attachment_.doorbell};
   RequestTable requests_;
   std::size_t handle_count_ = 0;
