@@ -59,10 +59,11 @@ void play_window(CheckedWorld& world, Process& sender, Process& receiver) {
       if (random.one_in(60))
         receiver.cancel(receiver.receive(sender.id(), {.tag = {window}, .context = context}));
     } else {
-      sender.send(receiver.id(), {.length = random.one_in(80) ? 20 * kibibyte : random.up_to(100),
-                                  .tag = tag_of(sends++),
-                                  .context = context,
-                                  .protocol = random.one_in(60) ? Protocol::eager : Protocol::automatic});
+      sender.send(receiver.id(),
+                  {.length = random.one_in(80) ? 20 * kibibyte : random.up_to(100),
+                   .tag = tag_of(sends++),
+                   .context = context,
+                   .protocol = random.one_in(60) ? Protocol::eager : Protocol::automatic});
     }
     world.run_for(random.between(0us, 3us));
   }

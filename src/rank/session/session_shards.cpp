@@ -72,7 +72,8 @@ bool Session::give_back_to_shard(RequestState& request) {
   if (outcome != Outcome::published && outcome != Outcome::must_wake) return false;
   if (request != nullptr) {
     *request = &begin_in_shard(shard, intent);
-    fill_in((*request)->completion, wire::success_of(command, sender.incarnation_of(command)), intent.peer);
+    fill_in((*request)->completion, wire::success_of(command, sender.incarnation_of(command)),
+            intent.peer);
   }
   held.unlock();
   if (outcome == Outcome::must_wake) {
