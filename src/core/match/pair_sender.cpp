@@ -22,8 +22,33 @@ constexpr std::size_t longest_chunk = 32 * kibibyte;
 
 }  // namespace
 
-void PairSender::give_up(wire::PeerId peer, Route route) {
-  Pair& pair = *find(peer);
+PairSender::Pair& PairSender::choose_for(const wire::SendCommand& command) {
+  constexpr std::size_t most_of_contexts = 1024;
+  Pair& common = pair_with(command.peer);
+  const wire::RingName name = ring_of(command);
+  Pair* own = find(command.peer, name);
+  if (own == nullptr && of_contexts_.size() < most_of_contexts) {
+    auto made = reserve::make_unique<Pair>(
+        Pair{.peer = command.peer, .name = name, .until_asking = messages_before_ring_});
+    own = of_contexts_.emplace(key_of(command.peer, name), std::move(made)).first->second.get();
+  }
+  if (own == nullptr || own == &common) return common;
+  if (!own->writer) want(*own, 0);
+  return own->writer ? *own : common;
+}
+
+void PairSender::note_send(const wire::SendCommand& command) {
+  Pair* common = find(command.peer);
+  Pair* own = separates_contexts_ ? find(command.peer, ring_of(command)) : nullptr;
+  for (Pair* pair : {common, own != common ? own : nullptr}) {
+    if (pair == nullptr) continue;
+    ++pair->sends_through_agent;
+    pair->follows_other_ring = false;
+  }
+}
+
+void PairSender::give_up(const wire::SendCommand& command, Route route) {
+  Pair& pair = *in_use(command.peer, ring_of(command));
   if (route == Route::behind) {
     pair.bypassed_bytes = 0;
     pair.bytes_before_waiting = std::min(2 * pair.bytes_before_waiting, most_bytes_before_waiting);
@@ -34,8 +59,8 @@ void PairSender::give_up(wire::PeerId peer, Route route) {
 
 /// A receiver that sends too begins to read once it has filled its own ring. One that has let this
 /// ring overflow, and has made no room since, is away.
-Duration PairSender::patience(wire::PeerId peer, Route route) const {
-  const Pair& pair = *find(peer);
+Duration PairSender::patience(const wire::SendCommand& command, Route route) const {
+  const Pair& pair = *in_use(command.peer, ring_of(command));
   if (route == Route::behind) return cost_of_agent + time_to_copy(pair.bypassed_bytes);
   return pair.has_overflowed ? Duration{}
                              : cost_of_agent + time_to_copy(pair.writer->ring().capacity());
@@ -60,7 +85,8 @@ PairSender::Route PairSender::bypass(Pair& pair, std::size_t length) {
 PairSender::Prospect PairSender::prospect_of_offer(const wire::SendCommand& command) {
   if (command.protocol != Protocol::automatic || command.buffer.length > longest_offer)
     return Prospect::none;
-  Pair& pair = pair_with(command.peer);
+  pair_with(command.peer);
+  Pair& pair = *in_use(command.peer, ring_of(command));
   if (suits(command, command.buffer.length) &&
       (!pair.writer || command.buffer.length <= pair.writer->ring().payload_limit())) {
     return Prospect::none;
@@ -77,19 +103,14 @@ PairSender::Prospect PairSender::prospect_of_offer(const wire::SendCommand& comm
   return Prospect::none;
 }
 
-bool PairSender::takes_offer(Pair& pair, Context context, std::size_t length) {
-  return pair.writer && !pair.has_offer && length <= pair.writer->ring().payload_limit() &&
-         is_open(pair, context) && pair.writer->has_room(length);
-}
-
 void PairSender::end_offer(const PairOffer& offer) {
-  if (Pair* pair = find(offer.peer); pair != nullptr && pair->memory == offer.memory)
+  if (Pair* pair = find(offer.peer, offer.ring); pair != nullptr && pair->memory == offer.memory)
     pair->has_offer = false;
 }
 
 /// One setback costs nothing more. Each further one doubles the number of sends until the next try.
-void PairSender::note_outcome(wire::PeerId peer, bool was_accepted) {
-  Pair* pair = find(peer);
+void PairSender::note_outcome(const wire::SendCommand& command, bool was_accepted) {
+  Pair* pair = in_use(command.peer, ring_of(command));
   if (pair == nullptr) return;
   pair->vain_offers = was_accepted ? 0 : std::min(pair->vain_offers + 1, most_vain_offers);
   pair->until_offering = (1U << pair->vain_offers) / 4;
@@ -165,8 +186,9 @@ void PairSender::answer(wire::PeerId reader, Tag serial, wire::Extent bytes) {
     want(pair, wire::PairRing::payloads_in_a_ring * bytes.length, usual_messages_before_ring);
 }
 
-void PairSender::wake(wire::PeerId peer) {
-  host_.submit(bytes_of(wire::PairCommand{.request = wire::PairRequest::wake, .peer = peer}));
+void PairSender::wake(wire::PeerId peer, wire::RingName ring) {
+  host_.submit(
+      bytes_of(wire::PairCommand{.request = wire::PairRequest::wake, .peer = peer, .ring = ring}));
 }
 
 bool PairSender::shares_pool_with(wire::PeerId peer) {
@@ -177,12 +199,13 @@ bool PairSender::shares_pool_with(wire::PeerId peer) {
 }
 
 void PairSender::apply(const wire::PairNotice& notice) {
-  Pair* pair = find(notice.peer);
+  Pair* pair = find(notice.peer, notice.ring);
   if (pair == nullptr) return;
-  if (notice.event != wire::PairEvent::refused) drop_ring(notice.peer);
+  if (notice.event != wire::PairEvent::refused) drop_ring(*pair);
   if (notice.event != wire::PairEvent::closed) pair->has_asked = false;
   if (notice.event == wire::PairEvent::granted) {
     pair->incarnation = notice.incarnation;
+    pair->follows_other_ring |= notice.ring != wire::RingName{};
     pair->memory = host_.map_ring(notice);
     if (pair->memory) pair->writer.emplace(wire::PairRing(pair->memory->start(), notice.capacity));
   }
@@ -191,12 +214,19 @@ void PairSender::apply(const wire::PairNotice& notice) {
   pair->until_asking = messages_before_ring_ << (has_succeeded ? 0 : pair->refusals);
 }
 
-void PairSender::drop_ring(wire::PeerId peer) {
-  Pair* pair = find(peer);
-  if (pair == nullptr) return;
-  pair->writer.reset();
-  pair->memory.reset();
-  pair->has_offer = pair->has_overflowed = false;
+void PairSender::drop_rings(wire::PeerId peer) {
+  if (Pair* pair = find(peer)) drop_ring(*pair);
+  for (const auto& [key, pair] : of_contexts_) {
+    if (pair->peer == peer) drop_ring(*pair);
+  }
+}
+
+void PairSender::drop_ring(Pair& pair) {
+  Pair* common = find(pair.peer);
+  if (pair.writer && common != nullptr && common != &pair) common->follows_other_ring = true;
+  pair.writer.reset();
+  pair.memory.reset();
+  pair.has_offer = pair.has_overflowed = false;
 }
 
 PairSender::Pair& PairSender::add(wire::PeerId peer) {
@@ -214,13 +244,14 @@ void PairSender::want(Pair& pair, std::uint64_t capacity, std::uint32_t weight) 
   host_.submit(bytes_of(wire::PairCommand{.request = wire::PairRequest::ring,
                                           .peer = pair.peer,
                                           .number = pair.sends_through_agent,
-                                          .bytes = capacity}));
+                                          .bytes = capacity,
+                                          .ring = pair.name}));
 }
 
 PairSender::Route PairSender::follow_up(Pair& pair, wire::PairWriter::Outcome outcome) {
-  if (outcome == wire::PairWriter::Outcome::sealed) drop_ring(pair.peer);
+  if (outcome == wire::PairWriter::Outcome::sealed) drop_ring(pair);
   if (outcome != wire::PairWriter::Outcome::must_wake) return Route::agent;
-  wake(pair.peer);
+  wake(pair.peer, pair.name);
   return Route::ring;
 }
 

@@ -9,6 +9,8 @@ using wire::PairEvent;
 using wire::PairRing;
 
 constexpr std::uint64_t largest_first_ring = 64 * kibibyte;
+/// A smaller one would serve a context worse than the common ring does.
+constexpr std::uint64_t least_for_context = 32 * kibibyte;
 /// For anything shorter, the further turn of the agent would cost more than the ring saves.
 constexpr std::uint64_t shortest_transfer = 32 * kibibyte;
 /// Above this, the agent's one copy beats the ring's two if it has cores to spare, or if the
@@ -28,23 +30,28 @@ bool PairBroker::execute(Endpoint& endpoint, const wire::PairCommand& command, b
   switch (command.request) {
     case wire::PairRequest::ring:
       if (is_held || !grant(endpoint, command)) {
-        const wire::PairNotice refusal{.event = PairEvent::refused, .peer = command.peer};
+        const wire::PairNotice refusal{
+            .event = PairEvent::refused, .peer = command.peer, .ring = command.ring};
         endpoints_.notify(endpoint, refusal, {}, false);
       }
       return true;
-    case wire::PairRequest::wake: wake({endpoint.id.slot, command.peer.slot}); return true;
+    case wire::PairRequest::wake:
+      wake({endpoint.id.slot, command.peer.slot, command.ring});
+      return true;
     case wire::PairRequest::closed: close(endpoint, command); return true;
     case wire::PairRequest::copied: end_transfer(endpoint, command); return true;
   }
   return false;
 }
 
-void PairBroker::note_send(const Endpoint& sender, wire::Slot receiver) {
-  const Ends ends{sender.id.slot, receiver};
-  Ring* ring = find(ends);
-  if (ring == nullptr) return;
-  ++ring->sends;
-  if (!std::exchange(ring->is_listed, true)) to_admit_.push_back(ends);
+void PairBroker::note_send(const Endpoint& sender, const wire::SendCommand& send) {
+  for (Ends ends{sender.id.slot, send.peer.slot, wire::ring_of(send.context)};; ends.ring = {}) {
+    if (Ring* ring = find(ends)) {
+      ++ring->sends;
+      if (!std::exchange(ring->is_listed, true)) to_admit_.push_back(ends);
+    }
+    if (ends.ring == wire::RingName{}) return;
+  }
 }
 
 bool PairBroker::begin_transfer(Endpoint& receiver, const wire::FetchCommand& fetch) {
@@ -70,8 +77,10 @@ bool PairBroker::begin_transfer(Endpoint& receiver, const wire::FetchCommand& fe
     return wire::PairNotice{
         .event = event, .number = serial, .buffer = buffer.part(0, length), .request = request};
   };
-  tell(receiver, source.slot, notice(PairEvent::pull, fetch.request, fetch.buffer));
-  tell(*sender, receiver.id.slot, notice(PairEvent::push, send->first, send->second));
+  tell(receiver, {source.slot, receiver.id.slot},
+       notice(PairEvent::pull, fetch.request, fetch.buffer));
+  tell(*sender, {source.slot, receiver.id.slot},
+       notice(PairEvent::push, send->first, send->second));
   return true;
 }
 
@@ -82,7 +91,8 @@ void PairBroker::end_transfer(Endpoint& receiver, const wire::PairCommand& comma
       !puller_.take_over(record.index, command.peer, command.bytes))
     return;
   if (Endpoint* sender = endpoints_.in(command.peer.slot))
-    tell(*sender, receiver.id.slot, {.event = PairEvent::halt, .number = command.number});
+    tell(*sender, {sender->id.slot, receiver.id.slot},
+         {.event = PairEvent::halt, .number = command.number});
 }
 
 void PairBroker::flush() {
@@ -95,7 +105,7 @@ void PairBroker::flush() {
     Endpoint* sender = endpoint_of(ends.sender, ring->sender);
     if (sender != nullptr && may_talk(*sender, receiver) &&
         receiver.matcher.pair_notices - notices_read_by(receiver) < unread_notice_limit) {
-      tell(receiver, ends.sender, {.event = PairEvent::admitted, .number = ring->sends});
+      tell(receiver, ends, {.event = PairEvent::admitted, .number = ring->sends});
     }
     return true;
   });
@@ -107,13 +117,13 @@ void PairBroker::tick() {
     Endpoint* sender = endpoint_of(ends.sender, ring.sender);
     Endpoint* receiver = endpoint_of(ends.receiver, ring.receiver);
     if (receiver == nullptr) {
-      if (sender != nullptr) tell(*sender, ends.receiver, {.event = PairEvent::closed});
+      if (sender != nullptr) tell(*sender, ends, {.event = PairEvent::closed});
       entry = rings_.erase(entry);
       continue;
     }
     const bool is_unwanted = sender == nullptr || ring.is_unused || admission_.is_tight(*receiver);
     if (is_unwanted && !std::exchange(ring.is_revoked, true))
-      tell(*receiver, ends.sender, {.event = PairEvent::revoked});
+      tell(*receiver, ends, {.event = PairEvent::revoked});
     ++entry;
   }
 }
@@ -128,7 +138,7 @@ bool PairBroker::grant(Endpoint& sender, const wire::PairCommand& command) {
       !may_talk(sender, *receiver)) {
     return false;
   }
-  const Ends ends{sender.id.slot, command.peer.slot};
+  const Ends ends{sender.id.slot, command.peer.slot, command.ring};
   Ring* earlier = find(ends);
   if (earlier != nullptr) {
     // It goes at the next tick, so a sender that keeps asking costs the receiver little.
@@ -136,10 +146,10 @@ bool PairBroker::grant(Endpoint& sender, const wire::PairCommand& command) {
     if (earlier->is_unused || earlier->is_revoked) return false;
   }
   const std::uint64_t present = earlier != nullptr ? earlier->capacity : 0;
-  const std::uint64_t capacity = capacity_for(*receiver, present, command.bytes);
+  const std::uint64_t capacity = capacity_for(*receiver, command.ring, present, command.bytes);
   if (capacity == present) {
     if (notices_read_by(*receiver) == receiver->matcher.pair_notices)
-      tell(*receiver, ends.sender,
+      tell(*receiver, ends,
            {.event = PairEvent::crowded, .capacity = static_cast<std::uint32_t>(first_capacity())});
     return false;
   }
@@ -157,10 +167,10 @@ bool PairBroker::grant(Endpoint& sender, const wire::PairCommand& command) {
                   .capacity = capacity,
                   .sends = command.number,
                   .is_listed = true};
-  tell(*receiver, ends.sender, notice);
+  tell(*receiver, ends, notice);
   notice.event = PairEvent::granted;
   notice.incarnation = directory_.find(receiver->id)->incarnation;
-  tell(sender, ends.receiver, notice);
+  tell(sender, ends, notice);
   return true;
 }
 
@@ -172,18 +182,18 @@ void PairBroker::wake(Ends ends) {
   Ring* ring = find(ends);
   std::uint64_t& woken_at = ring != nullptr ? ring->woken_at : receiver->matcher.woken_at;
   if (notices_read_by(*receiver) < woken_at) return;
-  tell(*receiver, ends.sender, {.event = PairEvent::woken});
+  tell(*receiver, ends, {.event = PairEvent::woken});
   woken_at = receiver->matcher.pair_notices;
 }
 
 void PairBroker::close(Endpoint& receiver, const wire::PairCommand& command) {
-  const Ends ends{command.peer.slot, receiver.id.slot};
+  const Ends ends{command.peer.slot, receiver.id.slot, command.ring};
   const Ring* ring = find(ends);
   if (ring == nullptr || ring->serial != command.number) return;
   admission_.set_ring_capacity(receiver, receiver.credit.ring_capacity - ring->capacity);
   admission_.review(receiver);
   if (Endpoint* sender = endpoint_of(ends.sender, ring->sender))
-    tell(*sender, ends.receiver, {.event = PairEvent::closed});
+    tell(*sender, ends, {.event = PairEvent::closed});
   rings_.erase(ends);
 }
 
@@ -193,15 +203,17 @@ std::uint64_t PairBroker::first_capacity() const {
                                    PairRing::smallest, largest_first_ring);
 }
 
-/// Growth leaves an eighth of the limit to first rings.
-std::uint64_t PairBroker::capacity_for(Endpoint& receiver, std::uint64_t present,
-                                       std::uint64_t wanted) {
-  const std::uint64_t limit = capacity_limit();
-  const std::uint64_t first = first_capacity();
+/// Growth leaves an eighth of the limit to first rings, and the rings of contexts leave half.
+std::uint64_t PairBroker::capacity_for(Endpoint& receiver, wire::RingName ring,
+                                       std::uint64_t present, std::uint64_t wanted) {
+  const bool is_common = ring == wire::RingName{};
+  const std::uint64_t limit = capacity_limit() / (is_common ? 1 : 2);
+  const std::uint64_t first = is_common ? first_capacity() : least_for_context;
+  const std::uint64_t least = is_common ? PairRing::smallest : least_for_context;
   const std::uint64_t of_others = receiver.credit.ring_capacity - present;
   admission_.refresh(receiver);
   for (auto capacity = std::bit_ceil(std::clamp<std::uint64_t>(wanted, first, PairRing::largest));
-       capacity > present && capacity >= PairRing::smallest; capacity /= 2) {
+       capacity > present && capacity >= least; capacity /= 2) {
     if (of_others + capacity <= (capacity > first ? limit / 8 * 7 : limit) &&
         admission_.can_spare(receiver, capacity - present)) {
       return capacity;
@@ -232,8 +244,9 @@ PairBroker::Ring* PairBroker::find(Ends ends) {
   return exists ? &found->second : nullptr;
 }
 
-void PairBroker::tell(Endpoint& endpoint, wire::Slot peer, wire::PairNotice notice) {
-  notice.peer = {endpoint.id.machine, peer};
+void PairBroker::tell(Endpoint& endpoint, Ends ends, wire::PairNotice notice) {
+  notice.peer = {endpoint.id.machine, notice.is_for_sender() ? ends.receiver : ends.sender};
+  notice.ring = ends.ring;
   notice.stamp = Stamp(environment_.host_now()).units();
   if (!notice.is_for_sender()) ++endpoint.matcher.pair_notices;
   endpoints_.notify(endpoint, notice, {}, notice.event == PairEvent::woken);

@@ -34,7 +34,7 @@ class PairBroker : EnginePart {
   /// False if the command is malformed. `is_held` if operations with that peer have yet to start.
   bool execute(Endpoint& endpoint, const wire::PairCommand& command, bool is_held);
   /// For each SendCommand to an endpoint of this machine.
-  void note_send(const Endpoint& sender, wire::Slot receiver);
+  void note_send(const Endpoint& sender, const wire::SendCommand& send);
   /// For a fetch that is about to start. True if the two ranks have been told to copy it.
   bool begin_transfer(Endpoint& receiver, const wire::FetchCommand& fetch);
   void flush();
@@ -44,6 +44,7 @@ class PairBroker : EnginePart {
   struct Ends {
     wire::Slot sender;
     wire::Slot receiver;
+    wire::RingName ring{};
     friend auto operator<=>(Ends, Ends) = default;
   };
   struct Ring {
@@ -67,13 +68,15 @@ class PairBroker : EnginePart {
   }
   [[nodiscard]] std::uint64_t first_capacity() const;
   /// The capacity that a ring of `present` may have from now on.
-  std::uint64_t capacity_for(Endpoint& receiver, std::uint64_t present, std::uint64_t wanted);
+  std::uint64_t capacity_for(Endpoint& receiver, wire::RingName ring, std::uint64_t present,
+                             std::uint64_t wanted);
   bool may_talk(Endpoint& sender, Endpoint& receiver);
   /// Null unless that session is still in the slot.
   Endpoint* endpoint_of(wire::Slot slot, SessionId session);
   /// Null unless the ring's receiver is still there.
   Ring* find(Ends ends);
-  void tell(Endpoint& endpoint, wire::Slot peer, wire::PairNotice notice);
+  /// `endpoint` is the end that the notice is for.
+  void tell(Endpoint& endpoint, Ends ends, wire::PairNotice notice);
 
   Admission& admission_;
   Sender& sender_;

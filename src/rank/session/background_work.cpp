@@ -76,7 +76,9 @@ Duration BackgroundWork::tend_pair_rings(bool serves_tasks) {
   const Instant now = Clock::now();
   if (now >= next_pair_tick_) {
     next_pair_tick_ = ProgressThread::next_tick(now);
-    if (!receiver.tick(now)) return 1h;
+    bool ticks = false;
+    reports_.with_receiver([&](core::PairReceiver& same) { ticks = same.tick(now); });
+    if (!ticks || reports_.pairs() == nullptr) return 1h;
   }
   const bool may_sleep = !serves_tasks || reports_.is_starved() || receiver.try_to_arm();
   return may_sleep ? next_pair_tick_ - now : Duration{};

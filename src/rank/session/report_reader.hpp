@@ -140,6 +140,11 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
     if (placer_.has_work()) settle(Caller::application);
     return is_taken;
   }
+  /// For any other call of that class which may get to the matcher.
+  template <typename Step>
+  void with_receiver(Step step) {
+    run_matcher([&] { step(pairs_->receiver()); });
+  }
   NeighbourPools& neighbour_pools() { return pair_mappings_.pools(); }
   /// For a thread that is about to sleep. False if it must look again instead.
   bool try_to_arm_pairs() {
@@ -246,6 +251,10 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
     std::unique_ptr<core::PairMemory> memory;
     found_memory_for([&] { memory = pair_mappings_.map(socket_, notice); });
     return memory;
+  }
+  void note_recalled(const wire::ReceiveCommand& receive) override {
+    sink_.note_recalled(receive.request);
+    status_.note_posted(receive);
   }
   void start_ticking() override { lock_.call_progress_thread(); }
   bool is_resident(wire::Extent buffer) override { return placer_.is_resident(buffer); }

@@ -25,6 +25,7 @@ enum class Owner : std::uint8_t {
 /// Changes under the session's lock. Once it is finished, its handle reads the outcome without.
 struct alignas(cache_line_bytes) RequestState {
   static constexpr wire::RequestId never_posted{~std::uint32_t{0}};
+  static constexpr std::uint8_t no_shard = UINT8_MAX;
 
   [[nodiscard]] bool finished() const { return !pending.load(std::memory_order_acquire); }
   [[nodiscard]] Error error() const;
@@ -42,7 +43,9 @@ struct alignas(cache_line_bytes) RequestState {
   bool announced = false;  ///< `mark` is a cookie, to be listed when the request has finished.
   bool listed = false;
   Rank peer;                                    ///< As posted.
-  [[no_unique_address]] Completion completion;  ///< The next member fits into its padding.
+  [[no_unique_address]] Completion completion;  ///< The next two fit into its padding.
+  /// The shard in which it waits or has finished, and to which it then goes back.
+  std::atomic<std::uint8_t> shard = no_shard;
   wire::PeerId charged;  ///< The peer whose share of the budget holds `copy`.
 
   Members* members = nullptr;  ///< Held while a wildcard needs them to name its source.

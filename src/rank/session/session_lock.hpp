@@ -1,8 +1,15 @@
 // The lock of a session, whose holder can call the progress thread.
+//
+// It has a lesser lock for each shard. Their holders run side by side, and may read all that the
+// session's lock guards, but change only their own shard. Taking the session's lock shuts the
+// shards that have been used since it was last taken, so the others cost nothing.
 #pragma once
 
+#include <bit>
+#include <mutex>
 #include <utility>
 
+#include "core/match/pair_receiver.hpp"
 #include "ipc/channel.hpp"
 #include "rank/session/spin_lock.hpp"
 
@@ -14,8 +21,29 @@ class SessionLock {
       : progress_wanted_(progress_wanted) {}
 
   [[nodiscard]] bool is_held() const { return lock_.is_held(); }
-  bool try_lock() { return lock_.try_lock(); }
-  void lock() { lock_.lock(); }
+  bool try_lock() {
+    if (!lock_.try_lock()) return false;
+    if (open_shards_ == 0 || shut_shards(false)) return true;
+    unlock();
+    return false;
+  }
+  void lock() {
+    lock_.lock();
+    if (open_shards_ != 0) shut_shards(true);
+  }
+  /// The caller holds no lock, and takes no other before it has put this one down.
+  std::unique_lock<SpinLock> lock_shard(std::size_t index) {
+    Shard& shard = shards_[index];
+    std::unique_lock held(shard.lock);
+    if (shard.is_open.load(std::memory_order_relaxed)) return held;
+    held.unlock();
+    lock_.lock();
+    held.lock();
+    shard.is_open.store(true, std::memory_order_relaxed);
+    open_shards_ |= 1U << index;
+    unlock();
+    return held;
+  }
   /// For the progress thread. It has usually taken the holder's core, and a holder that polls has
   /// the lock most of the time. So it sleeps until the next `unlock` wakes it.
   void lock_in_background() {
@@ -48,9 +76,29 @@ class SessionLock {
   }
 
  private:
+  struct alignas(2 * cache_line_bytes) Shard {
+    SpinLock lock;
+    std::atomic<bool> is_open = false;
+  };
+
+  /// A holder that takes longer than a moment may be waiting for a page.
+  [[gnu::noinline]] bool shut_shards(bool may_wait) {
+    for (; open_shards_ != 0; open_shards_ &= open_shards_ - 1) {
+      Shard& shard = shards_[std::countr_zero(open_shards_)];
+      shard.is_open.store(false, std::memory_order_relaxed);
+      for (int looks = 0; looks < 256 && shard.lock.is_held(); ++looks) spin_pause();
+      std::unique_lock held(shard.lock, std::try_to_lock);
+      if (!held && !may_wait) return false;
+      if (!held) held.lock();
+    }
+    return true;
+  }
+
   SpinLock lock_;
+  std::uint32_t open_shards_ = 0;
   std::atomic<const std::atomic<std::uint32_t>*> to_wake_ = nullptr;
   std::atomic<std::uint32_t>& progress_wanted_;
+  std::array<Shard, core::PairReceiver::shard_count> shards_;
 };
 
 }  // namespace orrery::rank

@@ -28,6 +28,7 @@ inline RequestState& Session::begin(const Intent& intent) {
   request.operation = intent.operation;
   request.claims = intent.claims;
   request.announced = false;
+  request.shard.store(RequestState::no_shard, std::memory_order_relaxed);
   request.peer = intent.peer;
   request.detail = "";
   tasks_.note_posted(request.id);
@@ -99,6 +100,10 @@ inline RequestState& Session::submit(const Intent& intent, Command& command, Byt
                           reports_.ask_owner(command, progress_.take_end_of_burst());
     is_asked ? progress_.watch_transfers(Clock::now()) : write(command);
   } else if constexpr (is_receive<Command>) {
+    if (reports_.pairs() != nullptr && reports_.pairs()->receiver().has_had_ring_of_context() &&
+        keep_in_shard(request, command)) {
+      return request;
+    }
     if (!sightings_.empty()) sightings_.note_posted(command);
     being_posted_ = &request;
     reports_.execute(command);
@@ -107,6 +112,9 @@ inline RequestState& Session::submit(const Intent& intent, Command& command, Byt
     if (command.waits == 0) progress_.delegate_due_tasks();
     if (!request.finished() && command.waits != 0) reports_.status().note_posted(command);
   } else {
+    // The count of messages is to include those of the shards.
+    if constexpr (std::is_same_v<Command, wire::StatisticsCommand>)
+      reports_.with_receiver(std::mem_fn(&core::PairReceiver::recall_all));
     write(command);
   }
   return request;

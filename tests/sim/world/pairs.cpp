@@ -76,7 +76,7 @@ std::optional<wire::CompletionReport> Pairs::send(const wire::SendCommand& comma
   if (!core::PairSender::suits(command, operation.content.size()))
     return offer(command, operation, copy);
   const core::PairSender::Route route = sender.send(command, operation.content, copy);
-  if (route > core::PairSender::Route::agent) sender.give_up(command.peer, route);
+  if (route > core::PairSender::Route::agent) sender.give_up(command, route);
   if (route != core::PairSender::Route::ring) return offer(command, operation, copy);
   world_.timeline.trace("{} is in its pair's ring", operation);
   return sender.report_of(command);
@@ -137,7 +137,7 @@ std::optional<wire::CompletionReport> Pairs::offer(const wire::SendCommand& comm
              negotiate(wire::PairRecord::enquiry, bytes_of(place))) {
     taker = negotiate(wire::PairRecord::pooled_offer, bytes_of(place));
   }
-  sender.note_outcome(command.peer, taker.has_value());
+  sender.note_outcome(command, taker.has_value());
   if (!taker) return std::nullopt;
   ++accepted_offers;
   world_.timeline.trace("{} was offered and accepted", operation);
