@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <thread>
 
 #include "base/bytes.hpp"
 #include "base/time.hpp"
@@ -26,9 +27,7 @@ class ThreadLock {
     if (!try_lock()) contend();
   }
   void unlock() {
-    if (!is_needed_) return;
-    is_held_.store(false, relaxed);
-    mutex_.unlock();
+    if (is_needed_) is_held_.store(false, std::memory_order_release);
   }
 
   /// Whether two threads have ever wanted it at once.
@@ -40,19 +39,13 @@ class ThreadLock {
   static constexpr Duration longest_spin = 100us;
 
   bool try_to_take() {
-    if (is_held_.load(relaxed) || !mutex_.try_lock()) return false;
-    is_held_.store(true, relaxed);
-    return true;
+    return !is_held_.load(relaxed) && !is_held_.exchange(true, std::memory_order_acquire);
   }
   [[gnu::noinline]] void contend() {
     waiters_.fetch_add(1, relaxed);
     const Instant end = Clock::now() + longest_spin;
     for (unsigned pauses = 4; !try_to_take(); pauses = std::min(2 * pauses, 64U)) {
-      if (Clock::now() >= end) {
-        mutex_.lock();
-        is_held_.store(true, relaxed);
-        break;
-      }
+      if (Clock::now() >= end) std::this_thread::sleep_for(longest_spin);
       // Ever longer, so that a thread in a burst of posts keeps the data in its cache.
       for (unsigned pause = 0; pause < pauses; ++pause) spin_pause();
     }
@@ -61,9 +54,8 @@ class ThreadLock {
 
   const bool is_needed_ = opal_using_threads();
   std::atomic<bool> was_contended_ = false;
-  alignas(cache_line_bytes) std::atomic<bool> is_held_ = false;  ///< A hint, for those that spin.
+  alignas(cache_line_bytes) std::atomic<bool> is_held_ = false;
   std::atomic<unsigned> waiters_ = 0;
-  std::mutex mutex_;
 };
 
 }  // namespace orrery::mpi::pml
