@@ -15,8 +15,15 @@ constexpr Duration longest_busy_nap = 300us;
 
 }  // namespace
 
+static const bool KT = getenv("KT");
 void ProgressEngine::drain_and_advance() {
-  Lock held(lock_);
+  Lock held(lock_, std::try_to_lock);
+  for (int looks = 0; KT && !held && looks < 2048; ++looks) {
+    spin_pause();
+    if (!(reports_.has_input() || tasks_.has_due() || tasks_.has_polled() || reports_.has_transfers())) return;
+    if (!lock_.is_held()) held.try_lock();
+  }
+  if (!held) held.lock();
   take_reports();
   if (reports_.has_transfers()) advance_transfers();
   advance_due_tasks(held);

@@ -9,6 +9,8 @@ namespace orrery::rank {
 using core::PairOffer;
 using core::PairSender;
 using wire::PairRecord;
+static long knob(const char* n) { return getenv(n) ? atol(getenv(n)) : 0; }
+static const long KA = knob("KA"), KP = knob("KP"), KO = knob("KO");
 
 /// A bad or a slow page of the source would be blamed on the receive, so that is looked at first.
 bool Session::copy_to_itself(const Intent& intent, const wire::SendCommand& command,
@@ -37,7 +39,7 @@ PairSender::Prospect Session::prospect_of_offer(const Intent& intent,
     return prospect;
   }
   PairSender& sender = reports_.pairs()->sender();
-  if (!test_policy.overlaps() ||
+  if (KO || !test_policy.overlaps() ||
       (command.buffer.length <= wire::inline_limit && sender.is_attentive(command.peer))) {
     found_memory_for([&] { prospect = sender.prospect_of_offer(command); });
   }
@@ -96,7 +98,7 @@ std::optional<PairOffer> Session::negotiate(Lock& held, const Intent& intent,
                                             ByteView payload) {
   const auto copy = [](std::byte* target, ByteView source) { return copy_buffer(target, source); };
   const std::size_t copied = kind == PairRecord::enquiry ? 0 : command.buffer.length;
-  PostPatience for_answer(PairSender::patience_with_offer(copied), waits_.layout());
+  PostPatience for_answer(PairSender::patience_with_offer(copied) + KA * 1us, waits_.layout());
   std::optional<PostPatience> for_receive;
   while (may_use_ring(intent, command) &&
          intent.members->table.peer_of(intent.peer) == command.peer) {
@@ -106,6 +108,7 @@ std::optional<PairOffer> Session::negotiate(Lock& held, const Intent& intent,
     held.unlock();
     if (!offer) {
       waits_.pause();
+      for (int i = 0; i < KP; ++i) spin_pause();
       held.lock();
       progress_.drain();
       if (!for_answer.lasts(reports_.pairs() != nullptr &&
@@ -129,7 +132,7 @@ std::optional<PairOffer> Session::negotiate(Lock& held, const Intent& intent,
     held.lock();
     if (reports_.pairs() != nullptr) reports_.pairs()->sender().end_offer(*offer);
     if (verdict == PairOffer::Verdict::accepted) return offer;
-    if (!for_receive) for_receive.emplace(PairSender::patience_with_offer(copied));
+    if (!for_receive) for_receive.emplace(PairSender::patience_with_offer(copied) + KA * 1us);
     if (verdict != PairOffer::Verdict::declined || !for_receive->lasts(false)) break;
   }
   return std::nullopt;
