@@ -13,6 +13,7 @@
 
 #include "wire/records.hpp"
 
+bool knob_lane;
 namespace orrery::os {
 namespace {
 
@@ -55,9 +56,11 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
 void tune(const Descriptor& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, least_retransmission_option, least_retransmission_time / 1us);
+  if (const char* c = getenv(knob_lane ? "X_RTO" : "X_RTOC")) set_option(socket, IPPROTO_TCP, least_retransmission_option, atoi(c) * 1000);
   static const bool keeps_the_hosts =
       Settings::from_environment().value_or(Settings{}).host_congestion_control;
   if (keeps_the_hosts) return;
+  if (const char* c = getenv(knob_lane ? "X_CC" : "X_CCC")) { ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, c, strlen(c)); return; }
   for (const std::string_view control : {"cubic", "reno"}) {
     const auto length = static_cast<socklen_t>(control.size());
     if (::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, control.data(), length) == 0)

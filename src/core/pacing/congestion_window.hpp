@@ -9,6 +9,7 @@
 
 namespace orrery::core {
 
+inline int pknob(const char* n, int d) { const char* c = getenv(n); return c ? atoi(c) : d; }
 /// From here, round trips are worth saving at some cost in other things.
 inline constexpr Duration long_round_trip = 4ms;
 
@@ -113,7 +114,7 @@ class CongestionWindow {
   }
 
  private:
-  static constexpr Duration rest = 100ms;
+  static inline const Duration rest = pknob("X_REST", 100) * 1ms;
   /// A long round trip may be a slow start of the job, and not a long link.
   static constexpr std::uint64_t most_on_trust = 2 * mebibyte;
   /// A window never shrinks below what has been seen to pass in this time. If it is late all the
@@ -129,7 +130,8 @@ class CongestionWindow {
   /// A window that the link has lately carried in this time makes no longer a queue than that.
   /// The rest of its delay is taken for threads that wait for cores, which a smaller window would
   /// only meet more often.
-  static constexpr Duration short_queue = 8ms;
+  static inline const Duration short_queue = pknob("X_SHORT", 8000) * 1us;
+  static inline const int qscale = pknob("X_QSCALE", 100);
   /// The link may have become slower, so even such a window gets no more delay than a halo can
   /// afford.
   static constexpr Duration waits_for_cores = 30ms;
@@ -169,11 +171,11 @@ class CongestionWindow {
     return 2 * queued <= allowed ? bytes : 2 * bytes * (allowed - queued) / allowed;
   }
   [[nodiscard]] Duration target(Duration round_trip) const {
-    const Duration least = round_trip + round_trip / 2 + limits_.queueing;
+    const Duration least = round_trip + round_trip / 2 + limits_.queueing * qscale / 100;
     if (limits_.leeway == 0ns || window_bytes_ >= limits_.most_bytes) return least;
     const double halvings =
         std::log2(static_cast<double>(limits_.most_bytes) / static_cast<double>(window_bytes_));
-    return least + std::chrono::duration_cast<Duration>(halvings * limits_.leeway);
+    return least + std::chrono::duration_cast<Duration>(halvings * limits_.leeway * qscale / 100);
   }
 
   Limits limits_;

@@ -1,6 +1,8 @@
 #include "net/bulk/bulk_lanes.hpp"
 
 #include <algorithm>
+#include <sys/ioctl.h>
+#include <linux/sockios.h>
 
 #include "net/local/copying_lane.hpp"
 #include "os/socket.hpp"
@@ -11,10 +13,13 @@ namespace {
 /// Only a link that is fast enough for the receiver to ask for slices like this gets more lanes
 /// than it is due, so that several cores at either end can share a block.
 constexpr std::size_t fast_slice_bytes = 512 * kibibyte;
-constexpr std::size_t most_lanes = 8;
+int knob(const char* n, int d) { const char* c = getenv(n); return c ? atoi(c) : d; }
+const std::size_t most_lanes = knob("X_MOST", 8);
+const int outq = knob("X_OUTQ", 0);
+std::uint64_t load(const SourceLane& lane) { int n = 0; if (outq) ::ioctl(lane.file().get(), outq == 1 ? SIOCOUTQNSD : SIOCOUTQ, &n); return lane.backlog_bytes() + n; }
 /// Ports may be shared by connection, so a machine with many transfers needs more than one to get
 /// ahead of those that are held to a slice at a time.
-constexpr std::size_t least_lanes = 2;
+const std::size_t least_lanes = knob("X_LEAST", 2);
 constexpr Duration idle_time = 500ms;
 
 }  // namespace
@@ -34,7 +39,7 @@ BulkLanes::~BulkLanes() {
 std::optional<std::uint64_t> BulkLanes::send(wire::MachineId machine, const SliceEnd& source) {
   LaneSet& lanes = by_machine_[machine];
   const bool idle = std::ranges::any_of(
-      lanes.opened(), [](const auto& lane) { return lane->backlog_bytes() == 0; });
+      lanes.opened(), [](const auto& lane) { return load(*lane) == 0; });
   const auto added = idle ? std::nullopt : add_lane(machine, source.job);
   if (const std::span ready = lanes.opened(); ready.empty()) {
     lanes.early.push_back(source);
@@ -42,7 +47,7 @@ std::optional<std::uint64_t> BulkLanes::send(wire::MachineId machine, const Slic
     // Lent pages leave a lane's backlog at once, long before the other end has copied them. So
     // among equals, the lane that has rested longest is next, or one thread there would do it all.
     const auto shortest = std::ranges::min_element(ready, {}, [](const auto& lane) {
-      return std::pair{lane->is_stuck(), lane->backlog_bytes()};
+      return std::pair{lane->is_stuck(), load(*lane)};
     });
     std::rotate(shortest, shortest + 1, ready.end());
     ready.back()->push(source);

@@ -7,6 +7,7 @@
 #include "base/error_deadline.hpp"
 #include "os/send_progress.hpp"
 
+extern bool knob_lane;
 namespace orrery::net {
 namespace {
 
@@ -31,7 +32,9 @@ Acceptor::Acceptor(const Secret& secret, Incarnation self, Descriptor listener,
 
 bool Acceptor::dial(const wire::NetworkAddress& address, const wire::Greeting& greeting,
                     Errand errand) {
+  knob_lane = errand.lane.has_value();
   auto socket = os::dial_from(address_, address);
+  knob_lane = false;
   if (!socket) return false;
   Greeter greeter{std::move(*socket), os::Handshake::as_dialler(secret_, greeting), errand};
   if (errand.insists) greeter.insists_on = address;

@@ -129,6 +129,15 @@ Lane::Step ReceivingLane::step(ByteSpan scratch) {
   return slice_.trailer_read < sizeof(slice_.trailer) ? step : finish();
 }
 
+const std::size_t knob_lowat = getenv("X_LOWAT") ? atoi(getenv("X_LOWAT")) * kibibyte : 1;
+void ReceivingLane::end_turn() {
+  const bool is_begun = slice_.header_read == sizeof(slice_.header);
+  const std::size_t missing = slice_.length() - slice_.body_read + sizeof(slice_.trailer) - slice_.trailer_read;
+  const int mark = is_begun ? std::min(missing, knob_lowat) : 1;
+  if (std::exchange(low_water_, mark) != std::size_t(mark)) ::setsockopt(file_.get(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof(mark));
+  request_turn(EPOLLIN);
+}
+
 Lane::Step ReceivingLane::read_header() {
   const auto count =
       os::receive_some(file_, writable_bytes_of(slice_.header).subspan(slice_.header_read));
@@ -164,7 +173,8 @@ std::optional<Lane::Step> ReceivingLane::hand_to_courier(std::size_t most) {
   if (!moved) return std::nullopt;
   slice_.body_read += moved->count.value_or(0);
   slice_.placed = moved->placed;
-  return book(*moved);
+  const Step step = book(*moved);
+  return knob_lowat > 1 && step == Step::moved && moved->count < length ? Step::waits : step;
 }
 
 Lane::Step ReceivingLane::read_body(ByteSpan scratch) {

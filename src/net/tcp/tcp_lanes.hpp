@@ -100,7 +100,7 @@ class ReceivingLane final : public Lane {
   };
 
   Step step(ByteSpan scratch) override;
-  void end_turn() override { request_turn(EPOLLIN); }
+  void end_turn() override;
   Step read_header();
   std::optional<Step> hand_to_courier(std::size_t most);
   Step read_body(ByteSpan scratch);
@@ -109,6 +109,7 @@ class ReceivingLane final : public Lane {
 
   const Summing summing_;
   Slice slice_;
+  std::size_t low_water_ = 1;
 };
 
 }  // namespace orrery::net
