@@ -50,6 +50,7 @@ Flow Flow::of(const Descriptor& socket) {
                         info.tcpi_rtt < 2 * std::uint64_t{info.tcpi_min_rtt},
           .repeated_packets = info.tcpi_total_retrans,
           .acknowledged_ago = info.tcpi_last_ack_recv * 1ms,
+          .queue_us = info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt),
           .round_trip = info.tcpi_rtt * 1us,
           .bytes_per_second = info.tcpi_delivery_rate};
 }
@@ -61,6 +62,8 @@ Duration StuckTimer::sample(const Flow& flow, Duration elapsed) {
 }
 
 void LossWatch::sample(const Descriptor& socket, const Flow& flow) {
+  static const bool old = getenv("X_OLD");
+  if (old) return;
   const bool has_lost =
       std::exchange(repeated_packets_, flow.repeated_packets) != flow.repeated_packets;
   if (has_lost && (flow.is_cramped || is_lossy())) {

@@ -23,6 +23,7 @@ struct Flow {
   bool is_cramped = false;
   std::uint32_t repeated_packets = 0;
   Duration acknowledged_ago{};
+  std::uint32_t queue_us = 0;
   Duration round_trip{};
   std::uint64_t bytes_per_second = 0;  ///< Of the latest delivery that the kernel has timed.
 };

@@ -55,7 +55,7 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
 /// halves its window for each such time that a connection rests, as a lane does between slices.
 void tune(const Descriptor& socket, Traffic traffic) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (traffic == Traffic::messages)
+  if (traffic == Traffic::messages || getenv("X_OLD"))
     set_option(socket, IPPROTO_TCP, least_retransmission_option, least_retransmission_time / 1us);
   choose_congestion_control(socket, Path::sound);
 }
@@ -299,8 +299,8 @@ void choose_congestion_control(const Descriptor& socket, Path path) {
   };
   if (keeps_the_hosts) return;
   if (path == Path::lossy) {
-    choose("bbr");
-  } else if (!choose("cubic")) {
+    if (!getenv("X_NOBBR")) choose("bbr");
+  } else if (getenv("X_RENO") || !choose("cubic")) {
     choose("reno");
   }
 }

@@ -1,5 +1,6 @@
 #include "core/pacing/ingress_scheduler.hpp"
 
+extern "C" { __attribute__((weak)) volatile long path_queue_us; }
 namespace orrery::core {
 namespace {
 
@@ -67,7 +68,11 @@ void IngressScheduler::asked(Source& source, std::uint64_t bytes, std::size_t ow
 
 void IngressScheduler::landed(Source& source, std::uint64_t bytes, Instant asked_at, Instant now) {
   source.congestion_window_.measure(bytes, now);
-  source.congestion_window_.returned(bytes, now - asked_at);
+  static const long allowed = getenv("X_QUEUE") ? atoi(getenv("X_QUEUE")) : 0;
+  const long queue = path_queue_us;
+  const bool is_queued = allowed > 0 && queue > allowed && !source.local_;
+  if (is_queued) path_queue_us = queue - queue / 16;
+  source.congestion_window_.returned(bytes, is_queued ? std::max<Duration>(now - asked_at, 45ms) : now - asked_at);
   if (!source.local_) port_.landed(source.user_, bytes, asked_at, now);
   source.longest_slice_ = std::min(source.longest_slice_ + bytes / 4, largest_slice);
 }

@@ -5,7 +5,11 @@
 #include "net/tcp/checked_stream.hpp"
 #include "os/socket.hpp"
 
+#include "os/send_progress.hpp"
+extern "C" { __attribute__((weak)) volatile long path_queue_us; }
 namespace orrery::net {
+const bool knob_old = getenv("X_OLD");
+const bool knob_queue = getenv("X_QUEUE");
 namespace {
 
 constexpr std::size_t least_appetite = 32 * kibibyte;
@@ -88,6 +92,7 @@ Lane::Step SendingLane::send_piece(const SliceEnd& source, ByteSpan scratch) {
   adapt_appetite(taken, full);
   if (slice.trailer_sent == sizeof(trailer)) {
     slice_.reset();
+    if (knob_queue) path_queue_us = (path_queue_us + os::Flow::of(file_).queue_us) / 2;
     finish_current();
   }
   return full ? Step::waits : Step::moved;
@@ -134,7 +139,7 @@ Lane::Step ReceivingLane::step(ByteSpan scratch) {
 void ReceivingLane::end_turn() {
   const std::size_t missing =
       slice_.length() - slice_.body_read + sizeof(slice_.trailer) - slice_.trailer_read;
-  const bool gathers = slice_.header_read == sizeof(slice_.header) && saves_turns();
+  const bool gathers = slice_.header_read == sizeof(slice_.header) && (!knob_old && saves_turns());
   const std::size_t mark = gathers ? std::min(missing, ipc::CourierLine::pipe_bytes) : 1;
   if (std::exchange(low_water_mark_, mark) != mark) os::set_low_water_mark(file_, mark);
   request_turn(EPOLLIN);
@@ -177,7 +182,7 @@ std::optional<Lane::Step> ReceivingLane::hand_to_courier(std::size_t most) {
   if (!moved) return std::nullopt;
   slice_.body_read += moved->count.value_or(0);
   slice_.placed = moved->placed;
-  moved->exhausted |= moved->count < length && saves_turns();
+  moved->exhausted |= moved->count < length && (!knob_old && saves_turns());
   return book(*moved);
 }
 
