@@ -37,9 +37,10 @@ constexpr TimeLimit attach_patience = at_least(120s);
 
 }  // namespace
 
-Agent::Agent(Inheritance inheritance)
+Agent::Agent(Inheritance inheritance, Crew& crew)
     : settings_(inheritance.settings),
       plan_(inheritance.plan),
+      crew_(crew),
       cores_(plan_.cores, ipc::cores_of(0)),
       owner_socket_(std::move(inheritance.owner)),
       ledger_(std::move(inheritance.ledger)),
@@ -48,7 +49,7 @@ Agent::Agent(Inheritance inheritance)
            std::move(inheritance.sockets)},
           poller_)),
       engine_(*this, *backend_, settings_, inheritance.table, plan_.machine, now_),
-      owner_(owner_socket_, poller_, engine_, now_),
+      owner_(owner_socket_, poller_, engine_, crew_, now_),
       lenders_(std::move(inheritance.lending_board)),
       sessions_(settings_, plan_, *inheritance.table, std::move(inheritance.rank_listener), poller_,
                 engine_, cores_, lenders_),
@@ -265,7 +266,7 @@ bool Agent::make_copies() {
     const auto newcomer = sessions_.take_newcomer();
     const auto admit = [this, newcomer] {
       advance_clock();
-      sessions_.admit(*newcomer);
+      if (const Session* session = sessions_.admit(*newcomer)) crew_.introduce(*session);
     };
     if (!threads_.call([&] { newcomer->find_way_in(); }, admit)) return false;
   }
@@ -306,7 +307,7 @@ void Agent::copy(core::CopyBatch& batch, Session& session) {
   do {
     const Instant start = Clock::now();
     const std::size_t count = std::min(rest.size(), core::CopyBatch::usual_size);
-    executor_.execute(rest.first(count), session.memory);
+    crew_.executor().execute(rest.first(count), session.memory);
     rest = rest.subspan(count);
     session.last_batch_was_slow = Clock::now() - start > ControlThreads::patience;
   } while (!rest.empty() && !session.last_batch_was_slow);
@@ -450,7 +451,7 @@ void Agent::advance_clock() {
   Duration told{};
   // A further suspension may come between the reading of the clock and that of the news.
   for (; gap >= least_suspension; gap = Clock::now() - now_) {
-    const Duration more = take_suspension();
+    const Duration more = crew_.take_suspension(index());
     if (more == Duration{}) break;
     told += more;
   }
@@ -494,7 +495,7 @@ void Agent::tick() {
   network_.tick(now_);
   instruments_.tick();
   pace_meter_.tick(now_);
-  warnings_.tick(engine_, plan_.machine);
+  if (index() == 0) warnings_.tick(engine_, plan_.machine);
   if (owner_) owner_.tick(now_);
   if (ledger_) miss_ended_survivors();
   if (!owner_ && !finished_) watch_ranks_without_owner();

@@ -1,11 +1,11 @@
-// One machine's agent: the engine, given a clock, sockets, threads and ranks.
+// An engine, given a clock, sockets, threads and ranks. A machine's agent has one or more of these.
 #pragma once
 
 #include "agent/awaited_ranks.hpp"
 #include "agent/batching.hpp"
 #include "agent/control_placement.hpp"
 #include "agent/control_threads.hpp"
-#include "agent/copy_executor.hpp"
+#include "agent/crew.hpp"
 #include "agent/insight/engine_warnings.hpp"
 #include "agent/insight/instruments.hpp"
 #include "agent/insight/pace_meter.hpp"
@@ -19,12 +19,13 @@
 
 namespace orrery::agent {
 
-/// What an agent inherits, as wire::AgentDescriptor describes it.
+/// What an engine inherits, as wire::AgentDescriptor describes it.
 struct Inheritance {
-  static Outcome<Inheritance> collect();
+  static Outcome<std::vector<Inheritance>> collect();
 
   Settings settings;
-  wire::AgentPlan plan;
+  wire::AgentPlan plan;  ///< With the engine's number as the machine's.
+  ipc::CoreSet cores;    ///< Empty if it keeps those of the process.
   std::shared_ptr<const wire::JobTable> table;
   Descriptor rank_listener;
   os::AgentSockets sockets;
@@ -35,12 +36,13 @@ struct Inheritance {
 
 class Agent final : core::Host {
  public:
-  explicit Agent(Inheritance inheritance);
+  Agent(Inheritance inheritance, Crew& crew);
 
   /// Returns the process's status when the job is over, the owner is gone, or it has to rejoin.
   int run();
 
  private:
+  [[nodiscard]] std::size_t index() { return engine_.directory().engines().index_of(plan_.machine); }
   void control();
   // These return false if another thread has taken the engine lock. The caller must then return in
   // turn, and touch nothing.
@@ -117,6 +119,9 @@ class Agent final : core::Host {
     return sessions_[session].channel.has_waiter() &&
            !sessions_[session].memory.is_in_arena(buffer);
   }
+  bool share_ring_end(core::SessionId session, const wire::PairNotice& notice) override {
+    return crew_.share_ring_end(sessions_[session], notice);
+  }
   bool has_spare_cores() override { return plan_.cores == wire::CoreLayout::spare; }
   bool share_ring(core::SessionId sender, core::SessionId receiver,
                   const wire::PairNotice& notice) override {
@@ -147,6 +152,7 @@ class Agent final : core::Host {
 
   const Settings settings_;
   const wire::AgentPlan plan_;
+  Crew& crew_;
   ipc::Cores cores_;
   /// It closes late, since the launcher takes that for the agent's end.
   const Descriptor owner_socket_;
@@ -164,7 +170,6 @@ class Agent final : core::Host {
   Instruments instruments_{settings_, poller_, engine_};
   Lenders lenders_;
   Sessions sessions_;
-  CopyExecutor executor_;
   net::BulkLanes bulk_lanes_;  ///< After the sessions, so that it stops before their memory goes.
   net::Offloads& offloads_ = bulk_lanes_.offloads();
   NetworkDriver network_;

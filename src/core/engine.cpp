@@ -71,6 +71,7 @@ void Engine::flush(bool bare_acknowledgements) {
     finish_requested_ = false;
     detector_.finish();
   }
+  pair_broker_.outlets().flush();
   links_.replace_backed_off_connections();
   links_.flush(bare_acknowledgements);
   detector_.flush();
@@ -306,6 +307,7 @@ bool Engine::bytes_outlast_a_stop(const Machine& machine) const {
 void Engine::links_lost(std::span<Machine* const> machines, Cause cause) {
   for (Machine* machine : machines) {
     direct_broker_.note_link_lost(*machine, cause);
+    pair_broker_.note_link_lost(*machine);
     responder_.interrupt(machine->id);
     accesses_.abort(*machine);
     responder_.abort(*machine);

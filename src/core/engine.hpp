@@ -369,7 +369,7 @@ class Engine final : LinkObserver {
   Tickets tickets_{environment_, directory_, endpoints_};
   Backpressure backpressure_{directory_, links_, endpoints_};
   Admission admission_{environment_, directory_, links_, endpoints_, backpressure_};
-  PairBroker pair_broker_{environment_, directory_, endpoints_, admission_, sender_, puller_};
+  PairBroker pair_broker_{environment_, directory_, links_, endpoints_, admission_, sender_, puller_};
   Collector collector_{environment_, directory_, links_, endpoints_, admission_};
   Standings standings_{directory_, endpoints_, collector_};
   Watches watches_{directory_, links_, endpoints_, standings_};

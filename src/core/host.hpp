@@ -44,6 +44,11 @@ class Host {
                           const wire::PairNotice& /*notice*/) {
     return false;
   }
+  /// The same in two steps, where the other end has another engine of this agent. The receiver's
+  /// notice comes first.
+  virtual bool share_ring_end(SessionId /*session*/, const wire::PairNotice& /*notice*/) {
+    return false;
+  }
   /// Whether that rank had better copy the buffer into a pair ring itself: a thread of it is
   /// waiting in the library, and the agent has no mapping to copy from. It is only a hint.
   virtual bool should_push(SessionId /*session*/, wire::Extent /*buffer*/) { return false; }

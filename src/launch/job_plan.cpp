@@ -133,6 +133,12 @@ Outcome<> place_machines(JobPlan& plan) {
   return {};
 }
 
+void choose_engines(JobPlan& plan) {
+  const Settings settings = Settings::from_environment().value();
+  const std::size_t ranks = plan.options.ranks_per_machine;
+  plan.engines = wire::EngineMap::dividing(1, ranks, settings.engines).per_machine();
+}
+
 bool needs_pmix(const JobPlan& plan) {
   if (plan.options.pmix != PmixChoice::automatic) return plan.options.pmix == PmixChoice::on;
   const Linkage linkage = linkage_of(plan.program);
@@ -188,6 +194,7 @@ tl::expected<JobPlan, Failure> JobPlan::from(const Options& options) {
                           .and_then([&] { return place_machines(plan); });
   if (!usable) return tl::unexpected(Failure{exit_status::bad_usage, usable.error()});
 
+  choose_engines(plan);
   const auto program = find_program_to_run(options.command[0]);
   if (!program) return tl::unexpected(program.error());
   plan.program = *program;

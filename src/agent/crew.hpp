@@ -1,0 +1,46 @@
+// What the engines of one agent share. Any thread may call it, with or without an engine's lock.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "agent/copy_executor.hpp"
+#include "agent/sessions.hpp"
+
+namespace orrery::agent {
+
+class Crew {
+ public:
+  using Packets = std::vector<std::vector<std::byte>>;
+
+  explicit Crew(wire::EngineMap engines) : engines_(engines), seats_(engines.per_machine()) {}
+
+  /// There is one, as ranks of two engines may have atomics on the same memory.
+  CopyExecutor& executor() { return executor_; }
+
+  /// Sorts all that the owner has said by engine. What is not about a rank is for the first. False
+  /// once the owner will say no more.
+  bool read_from_owner(const Descriptor& socket);
+  Packets take_packets(std::size_t engine);
+  /// The sum of the suspensions that have ended since that engine last asked.
+  Duration take_suspension(std::size_t engine);
+
+  /// Lets the other engines' ranks have rings with that session.
+  void introduce(const Session& session);
+  /// As `Host::share_ring_end`. It never waits for a rank.
+  bool share_ring_end(const Session& session, const wire::PairNotice& notice);
+
+ private:
+  struct Seat {
+    Packets packets;
+    Duration suspension{};
+  };
+
+  const wire::EngineMap engines_;
+  CopyExecutor executor_;
+  std::mutex mutex_;
+  std::vector<Seat> seats_;
+  std::map<Incarnation, std::weak_ptr<PairFiles>> files_;
+};
+
+}  // namespace orrery::agent
