@@ -494,13 +494,24 @@ void Agent::tick() {
   sessions_.tick(now_);
   network_.tick(now_);
   instruments_.tick();
-  pace_meter_.tick(now_);
+  share_insight(pace_meter_.tick(now_));
   if (index() == 0) warnings_.tick(engine_, plan_.machine);
   if (owner_) owner_.tick(now_);
   if (ledger_) miss_ended_survivors();
   if (!owner_ && !finished_) watch_ranks_without_owner();
   flush(true);
   if (may_exit() || must_rejoin()) over_ = true;
+}
+
+/// A new pace comes once a second.
+void Agent::share_insight(bool has_new_pace) {
+  if (engine_.directory().engines().further > 0) {
+    crew_.leave(index(), engine_.statistics());
+    if (has_new_pace)
+      crew_.leave(index(), settings_.metrics.empty() ? wire::Snapshot{.pace = pace()} : engine_.snapshot());
+  }
+  if (has_new_pace)
+    pace_meter_.publish([&] { return crew_.with_siblings(index(), {.pace = pace()}).pace; });
 }
 
 /// A job that outlives its machines may outlive its hub, and its launchers then have only their

@@ -79,6 +79,7 @@ class Agent final : core::Host {
   void advance_clock();
   void wake(core::Awakening& awakening);
   void tick();
+  void share_insight(bool has_new_pace);
   bool may_exit();
   [[nodiscard]] bool must_rejoin() const { return owner_ && !finished_ && engine_.must_rejoin(); }
   void watch_ranks_without_owner();
@@ -132,6 +133,8 @@ class Agent final : core::Host {
     add_rank_status(snapshot, slot, sessions_[session].channel, share, engine_time());
   }
   wire::Pace pace() override { return pace_meter_.pace(); }
+  core::Budgets& budgets() override { return crew_.budgets(); }
+  void add_siblings(Statistics& statistics) override { crew_.add_siblings(index(), statistics); }
   void acquaint(core::SessionId session, const wire::PeerReport& report) override {
     announce(session, report);
   }
@@ -167,7 +170,7 @@ class Agent final : core::Host {
   core::Engine engine_;
   Owner owner_;
   EngineWarnings warnings_;
-  Instruments instruments_{settings_, poller_, engine_};
+  Instruments instruments_{settings_, poller_, engine_, crew_};
   Lenders lenders_;
   Sessions sessions_;
   net::BulkLanes bulk_lanes_;  ///< After the sessions, so that it stops before their memory goes.

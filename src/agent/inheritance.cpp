@@ -78,8 +78,6 @@ Outcome<std::vector<Inheritance>> Inheritance::collect() {
   if (std::getenv("ORRERY_PINNED_BYTES") == nullptr)
     of_engine.pinned_bytes = default_pin_budget(*table, plan->machine);
   const wire::EngineMap engines = table->engines;
-  of_engine.pinned_bytes /= engines.per_machine();
-  of_engine.envelope_limit /= engines.per_machine();
   const auto by_engine = std::make_shared<const wire::JobTable>(table->by_engine());
   Descriptor starter = inherit(AgentDescriptor::owner);
 

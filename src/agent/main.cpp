@@ -18,7 +18,7 @@ namespace {
 /// An engine that fails takes the others with it, as a machine is lost as a whole.
 int run_engines(std::vector<orrery::agent::Inheritance> engines) {
   using namespace orrery;
-  agent::Crew crew(engines.front().table->engines);
+  agent::Crew crew(engines.front().table->engines, engines.front().plan.machine);
   if (engines.size() == 1) return agent::Agent(std::move(engines.front()), crew).run();
   const auto run = [&](agent::Inheritance& inheritance) {
     const auto cores = std::bit_cast<cpu_set_t>(inheritance.cores);

@@ -303,6 +303,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::StatisticsCommand& command)
   }
   admission_.refresh_all();
   Statistics statistics = environment_.statistics;
+  environment_.host.add_siblings(statistics);
   statistics.unexpected_bytes = endpoint.matcher.status->kept_bytes;
   statistics.unexpected_peak_bytes = endpoint.matcher.status->peak_bytes;
   endpoints_.complete(endpoint, {.request = command.request, .address = command.buffer.address},

@@ -177,8 +177,10 @@ wire::JobTable Engine::current_table() const {
 wire::Snapshot Engine::snapshot() {
   require_lock();
   admission_.refresh_all();
-  return SnapshotTaker(environment_, directory_, endpoints_, sender_, puller_, direct_broker_)
+  wire::Snapshot snapshot = SnapshotTaker(environment_, directory_, endpoints_, sender_, puller_, direct_broker_)
       .take();
+  environment_.host.add_siblings(snapshot.header.statistics);
+  return snapshot;
 }
 
 void Engine::tick() {
@@ -196,6 +198,7 @@ void Engine::tick() {
   link_watchdog_.tick(elapsed, gap - elapsed);
   puller_.tick(elapsed);
   take_back_memory();
+  pins_.tick();
   accesses_.retry_busy();
   admission_.tick();
   pair_broker_.tick();

@@ -360,7 +360,7 @@ class Engine final : LinkObserver {
   Detector detector_{environment_, directory_, links_};
   Ledger ledger_{environment_, directory_};
   Endpoints endpoints_{environment_, directory_};
-  PinCache pins_{environment_};
+  PinCache pins_{environment_, directory_.engines().per_machine()};
   Regions regions_{environment_, endpoints_, pins_};
   Sender sender_{environment_, directory_, links_, endpoints_, pins_};
   EgressScheduler egress_{environment_, directory_, links_, sender_};

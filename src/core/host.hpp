@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "core/budgets.hpp"
 #include "core/session_id.hpp"
 #include "wire/frames.hpp"
 #include "wire/ledger.hpp"
@@ -39,6 +40,10 @@ class Host {
   virtual void add_to(wire::Snapshot& /*snapshot*/, SessionId /*session*/, wire::Slot /*slot*/,
                       std::size_t /*share*/) {}
   virtual wire::Pace pace() { return {}; }
+  /// The same for all engines of the agent, from each one's start.
+  virtual Budgets& budgets() { return own_budgets_; }
+  /// Adds what the agent's other engines have counted by their last tick.
+  virtual void add_siblings(Statistics& /*statistics*/) {}
   /// Gives both sessions the zeroed memory of the ring that the notice is about to announce.
   virtual bool share_ring(SessionId /*sender*/, SessionId /*receiver*/,
                           const wire::PairNotice& /*notice*/) {
@@ -76,6 +81,9 @@ class Host {
 
   /// Unpredictable.
   virtual std::uint64_t random() = 0;
+
+ private:
+  Budgets own_budgets_;
 };
 
 }  // namespace orrery::core

@@ -155,7 +155,7 @@ bool PairBroker::ask(Endpoint& sender, const wire::PairCommand& command) {
     return false;
   if (directory_.is_sibling(command.peer.machine)) return outlets_.ask(sender, command);
   return command.peer.machine == sender.id.machine &&
-         grant({sender.id, command.peer.slot}, endpoints_.seat_of(sender).member.incarnation,
+         grant({sender.id, command.peer.slot}, directory_.find(sender.id)->incarnation,
                command.bytes, command.number);
 }
 
@@ -259,7 +259,7 @@ bool PairBroker::may_talk(wire::PeerId sender, Incarnation start, Endpoint& rece
 Endpoint* PairBroker::local_sender(wire::PeerId sender, Incarnation start) {
   Endpoint* endpoint = endpoints_.in(sender.slot);
   const bool is_there = endpoint != nullptr && endpoint->id == sender && endpoint->session &&
-                        endpoints_.seat_of(*endpoint).member.incarnation == start;
+                        directory_.find(sender)->incarnation == start;
   return is_there ? endpoint : nullptr;
 }
 

@@ -108,7 +108,7 @@ void PairOutlets::tick() {
 Endpoint* PairOutlets::sender_of(Ends ends, const Outlet& outlet) {
   Endpoint* sender = endpoints_.in(ends.first);
   const bool is_there = sender != nullptr && sender->session &&
-                        endpoints_.seat_of(*sender).member.incarnation == outlet.sender;
+                        directory_.find(sender->id)->incarnation == outlet.sender;
   return is_there ? sender : nullptr;
 }
 
