@@ -42,9 +42,10 @@ void refuse_to_start(const std::string& reason) {
 
 }  // namespace
 
-Agent::Agent(Inheritance inheritance)
+Agent::Agent(Inheritance inheritance, Crew& crew)
     : settings_(inheritance.settings),
       plan_(inheritance.plan),
+      crew_(crew),
       cores_(plan_.cores, ipc::cores_of(0)),
       owner_socket_(std::move(inheritance.owner)),
       ledger_(std::move(inheritance.ledger)),
@@ -55,11 +56,11 @@ Agent::Agent(Inheritance inheritance)
                    .or_else(refuse_to_start)
                    .value()),
       engine_(*this, *backend_, settings_, inheritance.table, plan_.machine, now_),
-      owner_(owner_socket_, poller_, engine_, now_),
+      owner_(owner_socket_, poller_, engine_, crew_, now_),
       lenders_(std::move(inheritance.lending_board)),
       sessions_(settings_, plan_, *inheritance.table, std::move(inheritance.rank_listener), poller_,
                 engine_, cores_, lenders_),
-      bulk_lanes_(cores_, plan_.machine, settings_.checksum),
+      bulk_lanes_(cores_, plan_.machine, settings_.checksum, inheritance.table->engines),
       network_(std::move(backend_), engine_, bulk_lanes_, sessions_),
       threads_({.stand_by =
                     [this] {
@@ -272,7 +273,7 @@ bool Agent::make_copies() {
     const auto newcomer = sessions_.take_newcomer();
     const auto admit = [this, newcomer] {
       advance_clock();
-      sessions_.admit(*newcomer);
+      if (const Session* session = sessions_.admit(*newcomer)) crew_.introduce(*session);
     };
     if (!threads_.call([&] { newcomer->find_way_in(); }, admit)) return false;
   }
@@ -313,7 +314,7 @@ void Agent::copy(core::CopyBatch& batch, Session& session) {
   do {
     const Instant start = Clock::now();
     const std::size_t count = std::min(rest.size(), core::CopyBatch::usual_size);
-    executor_.execute(rest.first(count), session.memory);
+    crew_.executor().execute(rest.first(count), session.memory);
     rest = rest.subspan(count);
     session.last_batch_was_slow = Clock::now() - start > ControlThreads::patience;
   } while (!rest.empty() && !session.last_batch_was_slow);
@@ -323,7 +324,9 @@ void Agent::copy(core::CopyBatch& batch, Session& session) {
 /// A saturated engine is kept off lent cores, since each move to one would cost it its cache.
 void Agent::review_load() {
   const std::size_t ranks = engine_.directory().ranks_on(plan_.machine);
-  const bool is_dense = std::min(ranks, cores_.size()) > most_ranks_without_offloads;
+  const bool is_dense =
+      std::min(ranks, cores_.size()) * engine_.directory().engines().per_machine() >
+      most_ranks_without_offloads;
   is_saturated_ = settings_.offload == Offloading::automatic
                       ? is_dense && saturation_.review(now_, engine_.operations_under_way())
                       : settings_.offload == Offloading::always;
@@ -457,7 +460,7 @@ void Agent::advance_clock() {
   Duration told{};
   // A further suspension may come between the reading of the clock and that of the news.
   for (; gap >= least_suspension; gap = Clock::now() - now_) {
-    const Duration more = take_suspension();
+    const Duration more = crew_.take_suspension(index());
     if (more == Duration{}) break;
     told += more;
   }
@@ -500,13 +503,25 @@ void Agent::tick() {
   sessions_.tick(now_);
   network_.tick(now_);
   instruments_.tick();
-  pace_meter_.tick(now_);
-  warnings_.tick(engine_, plan_.machine);
+  share_insight(pace_meter_.tick(now_));
+  if (index() == 0) warnings_.tick(engine_, plan_.machine);
   if (owner_) owner_.tick(now_);
   if (ledger_) miss_ended_survivors();
   if (!owner_ && !finished_) watch_ranks_without_owner();
   flush(true);
   if (may_exit() || must_rejoin()) over_ = true;
+}
+
+/// A new pace comes once a second.
+void Agent::share_insight(bool has_new_pace) {
+  if (engine_.directory().engines().further > 0) {
+    crew_.leave(index(), engine_.statistics());
+    if (has_new_pace)
+      crew_.leave(index(),
+                  settings_.metrics.empty() ? wire::Snapshot{.pace = pace()} : engine_.snapshot());
+  }
+  if (has_new_pace)
+    pace_meter_.publish([&] { return crew_.with_siblings(index(), {.pace = pace()}).pace; });
 }
 
 /// A job that outlives its machines may outlive its hub, and its launchers then have only their

@@ -1,11 +1,11 @@
-// One machine's agent: the engine, given a clock, sockets, threads and ranks.
+// An engine, given a clock, sockets, threads and ranks. A machine's agent has one or more of these.
 #pragma once
 
 #include "agent/awaited_ranks.hpp"
 #include "agent/batching.hpp"
 #include "agent/control_placement.hpp"
 #include "agent/control_threads.hpp"
-#include "agent/copy_executor.hpp"
+#include "agent/crew.hpp"
 #include "agent/insight/engine_warnings.hpp"
 #include "agent/insight/instruments.hpp"
 #include "agent/insight/pace_meter.hpp"
@@ -19,12 +19,13 @@
 
 namespace orrery::agent {
 
-/// What an agent inherits, as wire::AgentDescriptor describes it.
+/// What an engine inherits, as wire::AgentDescriptor describes it.
 struct Inheritance {
-  static Outcome<Inheritance> collect();
+  static Outcome<std::vector<Inheritance>> collect();
 
   Settings settings;
-  wire::AgentPlan plan;
+  wire::AgentPlan plan;  ///< With the engine's number as the machine's.
+  ipc::CoreSet cores;    ///< Empty if it keeps those of the process.
   std::shared_ptr<const wire::JobTable> table;
   Descriptor rank_listener;
   os::AgentSockets sockets;
@@ -35,12 +36,15 @@ struct Inheritance {
 
 class Agent final : core::Host {
  public:
-  explicit Agent(Inheritance inheritance);
+  Agent(Inheritance inheritance, Crew& crew);
 
   /// Returns the process's status when the job is over, the owner is gone, or it has to rejoin.
   int run();
 
  private:
+  [[nodiscard]] std::size_t index() {
+    return engine_.directory().engines().index_of(plan_.machine);
+  }
   void control();
   // These return false if another thread has taken the engine lock. The caller must then return in
   // turn, and touch nothing.
@@ -77,6 +81,7 @@ class Agent final : core::Host {
   void advance_clock();
   void wake(core::Awakening& awakening);
   void tick();
+  void share_insight(bool has_new_pace);
   bool may_exit();
   [[nodiscard]] bool must_rejoin() const { return owner_ && !finished_ && engine_.must_rejoin(); }
   void watch_ranks_without_owner();
@@ -117,6 +122,9 @@ class Agent final : core::Host {
     return sessions_[session].channel.has_waiter() &&
            !sessions_[session].memory.is_in_arena(buffer);
   }
+  bool share_ring_end(core::SessionId session, const wire::PairNotice& notice) override {
+    return crew_.share_ring_end(sessions_[session], notice);
+  }
   bool has_spare_cores() override { return plan_.cores == wire::CoreLayout::spare; }
   bool share_ring(core::SessionId sender, core::SessionId receiver,
                   const wire::PairNotice& notice) override {
@@ -127,6 +135,8 @@ class Agent final : core::Host {
     add_rank_status(snapshot, slot, sessions_[session].channel, share, engine_time());
   }
   wire::Pace pace() override { return pace_meter_.pace(); }
+  core::Budgets& budgets() override { return crew_.budgets(); }
+  void add_siblings(Statistics& statistics) override { crew_.add_siblings(index(), statistics); }
   void acquaint(core::SessionId session, const wire::PeerReport& report) override {
     announce(session, report);
   }
@@ -151,6 +161,7 @@ class Agent final : core::Host {
 
   const Settings settings_;
   const wire::AgentPlan plan_;
+  Crew& crew_;
   ipc::Cores cores_;
   /// It closes late, since the launcher takes that for the agent's end.
   const Descriptor owner_socket_;
@@ -165,10 +176,9 @@ class Agent final : core::Host {
   core::Engine engine_;
   Owner owner_;
   EngineWarnings warnings_;
-  Instruments instruments_{settings_, poller_, engine_};
+  Instruments instruments_{settings_, poller_, engine_, crew_};
   Lenders lenders_;
   Sessions sessions_;
-  CopyExecutor executor_;
   net::BulkLanes bulk_lanes_;  ///< After the sessions, so that it stops before their memory goes.
   net::Offloads& offloads_ = bulk_lanes_.offloads();
   NetworkDriver network_;

@@ -1,14 +1,18 @@
 #include <fcntl.h>
 #include <poll.h>
 
+#include <iterator>
+#include <sstream>
+
 #include "agent/agent.hpp"
 #include "base/control_groups.hpp"
 
 namespace orrery::agent {
 namespace {
 
-Descriptor inherit(wire::AgentDescriptor which) {
-  const int number = static_cast<int>(which);
+Descriptor inherit(wire::AgentDescriptor which, std::size_t engine = 0) {
+  const int number =
+      static_cast<int>(which) + static_cast<int>(engine) * wire::descriptors_per_engine;
   const int flags = ::fcntl(number, F_GETFL);
   if (flags < 0) return {};
   ::fcntl(number, F_SETFL, flags | O_NONBLOCK);
@@ -24,9 +28,29 @@ std::uint64_t default_pin_budget(const wire::JobTable& table, wire::MachineId ma
   return std::max(usual, std::min(usual / usual_ranks * ranks, usable_memory() / 2));
 }
 
+/// Its ranks' part of the agent's cores, or an equal part of the spare ones.
+ipc::CoreSet cores_of_engine(const wire::JobTable& table, wire::CoreLayout layout,
+                             std::size_t index) {
+  const char* text = std::getenv(wire::agent_cores_variable);
+  if (text == nullptr || layout == wire::CoreLayout::unknown) return {};
+  std::istringstream words(text);
+  const std::vector<std::size_t> all(std::istream_iterator<std::size_t>(words), {});
+  const bool is_full = layout == wire::CoreLayout::full;
+  const std::size_t whole =
+      is_full ? table.ranks.size() / table.machines.size() : table.engines.per_machine();
+  const std::size_t part = is_full ? table.engines.ranks_each : 1;
+  const auto start_of = [&](std::size_t engine) {
+    return all.size() * std::min(engine * part, whole) / whole;
+  };
+  ipc::CoreSet cores;
+  for (std::size_t place = start_of(index); place < start_of(index + 1); ++place)
+    cores.set(all[place]);
+  return cores;
+}
+
 }  // namespace
 
-Outcome<Inheritance> Inheritance::collect() {
+Outcome<std::vector<Inheritance>> Inheritance::collect() {
   using wire::AgentDescriptor;
   const auto settings = Settings::from_environment();
   if (!settings) return tl::unexpected(settings.error());
@@ -51,28 +75,38 @@ Outcome<Inheritance> Inheritance::collect() {
                                    "for its job");
   if (!equal) return tl::unexpected(equal.error());
 
-  auto lending_board = Lenders::create_board();
-  if (!lending_board) return tl::unexpected(lending_board.error());
-
-  Inheritance inheritance{*settings, *plan};
+  Settings of_engine = *settings;
   if (std::getenv("ORRERY_PINNED_BYTES") == nullptr)
-    inheritance.settings.pinned_bytes = default_pin_budget(*table, plan->machine);
-  inheritance.lending_board = std::move(*lending_board);
-  inheritance.table = std::make_shared<const wire::JobTable>(std::move(*table));
-  inheritance.rank_listener = inherit(AgentDescriptor::rank_listener);
-  inheritance.sockets.streams = inherit(AgentDescriptor::stream_listener);
-  inheritance.sockets.datagrams = inherit(AgentDescriptor::datagrams);
-  if (plan->replaceable != 0) {
-    auto ledger = LedgerFile::open(inherit(AgentDescriptor::ledger));
-    if (!ledger) return tl::unexpected(ledger.error());
-    inheritance.ledger = std::move(*ledger);
-  }
+    of_engine.pinned_bytes = default_pin_budget(*table, plan->machine);
+  const wire::EngineMap engines = table->engines;
+  const auto by_engine = std::make_shared<const wire::JobTable>(table->by_engine());
   Descriptor starter = inherit(AgentDescriptor::owner);
+
+  std::vector<Inheritance> all;
+  for (std::size_t index = 0; index < engines.per_machine(); ++index) {
+    auto lending_board = Lenders::create_board();
+    if (!lending_board) return tl::unexpected(lending_board.error());
+    Inheritance& one = all.emplace_back(Inheritance{of_engine, *plan});
+    one.plan.machine = engines.engine(plan->machine, index);
+    if (engines.further > 0) one.cores = cores_of_engine(*table, plan->cores, index);
+    one.lending_board = std::move(*lending_board);
+    one.table = by_engine;
+    one.rank_listener = inherit(AgentDescriptor::rank_listener, index);
+    one.sockets.streams = inherit(AgentDescriptor::stream_listener, index);
+    one.sockets.datagrams = inherit(AgentDescriptor::datagrams, index);
+    if (plan->replaceable != 0) {
+      auto ledger = LedgerFile::open(inherit(AgentDescriptor::ledger, index));
+      if (!ledger) return tl::unexpected(ledger.error());
+      one.ledger = std::move(*ledger);
+    }
+    if (index > 0) one.owner = Descriptor(::dup(starter.get()));
+    if (index > 0 && !one.owner) return system_failure("share the owner's socket");
+  }
   os::send_some(starter, bytes_of(wire::Pulse{Clock::now()}));
   // The wait for wire::start_signal, or for the socket's end.
   static_cast<void>(os::await(starter, POLLIN, Instant::max()));
-  if (plan->owned != 0) inheritance.owner = std::move(starter);
-  return inheritance;
+  if (plan->owned != 0) all.front().owner = std::move(starter);
+  return all;
 }
 
 }  // namespace orrery::agent

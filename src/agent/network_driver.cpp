@@ -50,7 +50,7 @@ std::optional<net::Client::Accepted> NetworkDriver::accept(const wire::Greeting&
 }
 
 std::vector<std::byte> NetworkDriver::answer(wire::Purpose purpose) {
-  return purpose == wire::Purpose::table ? engine_.current_table().encode()
+  return purpose == wire::Purpose::table ? engine_.current_table().by_machine().encode()
                                          : engine_.snapshot().encode();
 }
 

@@ -21,8 +21,13 @@ bool has_unread_packets(const Descriptor& socket) {
 
 }  // namespace
 
-Owner::Owner(const Descriptor& socket, const os::Poller& poller, core::Engine& engine, Instant now)
-    : socket_(socket), poller_(poller), engine_(engine), told_beginning_(now - engine.job_age()) {
+Owner::Owner(const Descriptor& socket, const os::Poller& poller, core::Engine& engine, Crew& crew,
+             Instant now)
+    : socket_(socket),
+      poller_(poller),
+      engine_(engine),
+      crew_(crew),
+      told_beginning_(now - engine.job_age()) {
   if (socket_) poller_.watch(socket_, EPOLLIN, {os::Source::owner});
 }
 
@@ -32,16 +37,25 @@ bool Owner::send(const Packet& packet) {
 }
 
 void Owner::tick(Instant now) {
+  take_packets();
   tell_of_job_age(now);
+  pulse(now);
+  if (index_ > 0) return;
   if (!engine_.directory().self().agent_id.rejoined()) tell_of_rejoins();
   tell_of_stop();
   tell_of_team();
-  pulse(now);
 }
 
 void Owner::tell_of_ending() {
+  if (index_ > 0) return;
   tell_of_team();
-  send(engine_.job_ending());
+  send(job_ending());
+}
+
+wire::JobEnding Owner::job_ending() const {
+  wire::JobEnding ending = engine_.job_ending();
+  ending.missing = engines_.machine_of(ending.missing);
+  return ending;
 }
 
 void Owner::tell_of_job_age(Instant now) {
@@ -54,10 +68,10 @@ void Owner::tell_of_rejoins() {
   const core::Directory& directory = engine_.directory();
   for (const core::Machine* machine : directory.met()) {
     if (!directory.in_job(machine->id) || !machine->agent_id.rejoined()) continue;
-    if (told_rejoins_.contains(machine->id)) continue;
-    const wire::Rejoin news{machine->id};
+    const wire::Rejoin news{engines_.machine_of(machine->id)};
+    if (told_rejoins_.contains(news.machine)) continue;
     if (!send(news)) return;
-    told_rejoins_.insert(machine->id);
+    told_rejoins_.insert(news.machine);
   }
 }
 
@@ -74,9 +88,9 @@ void Owner::tell_of_team() {
 }
 
 void Owner::tell_of_ending_so_far() {
-  wire::JobEnding ending = engine_.job_ending();
+  wire::JobEnding ending = job_ending();
   ending.provisional = 1;
-  if (ending == told_ending_) return;
+  if (index_ > 0 || ending == told_ending_) return;
   if (send(ending)) told_ending_ = ending;
 }
 
@@ -87,11 +101,9 @@ void Owner::pulse(Instant now) {
   pulsed_at_ = now;
 }
 
-bool Owner::hear() {
-  std::array<std::byte, sizeof(wire::RankExit)> buffer;
-  ssize_t length = 0;
-  while ((length = ::recv(socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT)) > 0) {
-    ByteView packet = ByteView{buffer}.first(length);
+/// Another engine may have read them.
+void Owner::take_packets() {
+  for (ByteView packet : crew_.take_packets(index_)) {
     if (packet.size() == sizeof(wire::RankPause)) {
       engine_.rank_paused(take<wire::RankPause>(packet).value());
     } else if (packet.size() == sizeof(wire::StopOrder)) {
@@ -103,7 +115,12 @@ bool Owner::hear() {
       engine_.rank_exited(*exit);
     }
   }
-  if (length != 0 || has_finished_) return false;
+}
+
+bool Owner::hear() {
+  const bool says_more = crew_.read_from_owner(socket_);
+  take_packets();
+  if (says_more || has_finished_) return false;
   poller_.watch(socket_, 0, {os::Source::owner});
   // An owner that has died has not finished, and the other machines must not be told that it has.
   pollfd hangup{socket_.get()};
@@ -113,7 +130,7 @@ bool Owner::hear() {
 
 /// A rank may close a further endpoint at any time, so only the death of one is news.
 void Owner::tell_of_departure(wire::PeerId endpoint) {
-  wire::Departure news{Clock::now(), endpoint.slot};
+  wire::Departure news{Clock::now(), engines_.by_machine(endpoint).slot};
   if (!engine_.directory().is_rank(endpoint)) {
     const core::Endpoint* further = engine_.endpoints().in(endpoint.slot);
     if (further == nullptr || further->alive) return;

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "agent/crew.hpp"
 #include "core/engine.hpp"
 #include "os/poller.hpp"
 
@@ -13,7 +14,8 @@ namespace orrery::agent {
 class Owner {
  public:
   /// The socket is empty if ranks have started the agent. No other method may be called then.
-  Owner(const Descriptor& socket, const os::Poller& poller, core::Engine& engine, Instant now);
+  Owner(const Descriptor& socket, const os::Poller& poller, core::Engine& engine, Crew& crew,
+        Instant now);
   explicit operator bool() const { return static_cast<bool>(socket_); }
 
   /// Passes on all that has come. Returns true, once, when the launcher has said that no further
@@ -28,6 +30,8 @@ class Owner {
  private:
   template <Plain Packet>
   bool send(const Packet& packet);
+  void take_packets();
+  [[nodiscard]] wire::JobEnding job_ending() const;
   void tell_of_job_age(Instant now);
   void tell_of_rejoins();
   void tell_of_stop();
@@ -37,6 +41,10 @@ class Owner {
   const Descriptor& socket_;
   const os::Poller& poller_;
   core::Engine& engine_;
+  Crew& crew_;
+  const wire::EngineMap engines_ = engine_.directory().engines();
+  /// The first engine speaks for the machine, and any other only of its ranks and of the time.
+  const std::size_t index_ = engines_.index_of(engine_.directory().self().id);
   Instant told_beginning_;
   std::set<wire::MachineId> told_rejoins_;
   wire::StopOrder told_stop_;

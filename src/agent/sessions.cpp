@@ -73,11 +73,11 @@ Session::Session(Descriptor local_socket, Descriptor process_handle, Mapping cha
 
 /// The sender comes first, so that one which never reads its socket can't fill the receiver's.
 bool Session::share_ring_to(const Session& receiver, const wire::PairNotice& notice) const {
-  if (!receiver.channel_file || !pool_file || !receiver.takes_hand_over()) return false;
+  if (!receiver.pair_files || !pair_files || !receiver.takes_hand_over()) return false;
   const auto ring = create_shared_memory("orrery-pair", wire::PairRing::bytes_for(notice.capacity));
   if (!ring) return false;
-  std::array first{ring->get(), receiver.channel_file.get()};
-  std::array second{ring->get(), pool_file.get()};
+  std::array first{ring->get(), receiver.pair_files->channel.get()};
+  std::array second{ring->get(), pair_files->pool.get()};
   // An endpoint that sends to itself reads the receiver's notice first.
   if (&receiver == this) first.swap(second);
   return hand_over(notice.number, first) && receiver.hand_over(notice.number, second);
@@ -317,7 +317,7 @@ std::size_t Sessions::couriers_per_rank() const {
   const std::size_t useful = plan_.cores == wire::CoreLayout::unknown ? 1 : ipc::courier_limit;
   // They only save a copy, so they leave ranks and connections what those need, and at least half.
   const std::size_t ranks = expected_ranks();
-  const std::size_t limit = open_file_limit();
+  const std::size_t limit = share_of(open_file_limit());
   const std::size_t launched = engine_.directory().ranks_on(plan_.machine);
   const std::size_t to_come = std::max(ranks, (1 + further_endpoints) * launched) - ranks;
   const std::size_t others = needed_files() + files_per_rank * to_come +
@@ -325,7 +325,7 @@ std::size_t Sessions::couriers_per_rank() const {
                              (affords_evening() ? Evener::descriptors_per_rank * ranks : 0);
   const std::size_t allowed =
       std::min(std::min(limit / 2, limit - std::min(limit, others)) / ipc::CourierLine::descriptors,
-               threads_for_couriers(ranks));
+               share_of(threads_for_couriers(ranks * engine_.directory().engines().per_machine())));
   std::size_t left = allowed;
   for (const core::SessionId id : active_)
     left -= std::min(left, by_id_.at(id.value)->couriers.size());
@@ -365,28 +365,35 @@ tl::expected<core::Engine::Attached, wire::AttachRefusal> Sessions::attach(
   const wire::AttachRequest& request = newcomer.request;
   const bool returns = request.survivor != 0 &&
                        request.former.agent.shares_ledger_with(engine_.directory().self().agent_id);
-  return engine_.attach(next_id_, returns ? request.former.slot : request.slot,
-                        request.survivor != 0, {session.memory.process(), request.launched_as},
+  const wire::EngineMap engines = engine_.directory().engines();
+  const wire::PeerId place = engines.by_engine({engines.machine_of(plan_.machine), request.slot});
+  if (place.slot != wire::no_slot && place.machine != plan_.machine)
+    return tl::unexpected(wire::AttachRefusal::no_such_rank);
+  return engine_.attach(next_id_, returns ? request.former.slot : place.slot, request.survivor != 0,
+                        {session.memory.process(), request.launched_as},
                         request.stopped_receiving == 0);
 }
 
-void Sessions::admit(Newcomer& newcomer) {
+const Session* Sessions::admit(Newcomer& newcomer) {
   const core::SessionId id = next_id_;
   Session* session = by_id_.emplace(id.value, std::move(newcomer.session)).first->second.get();
   const auto attached = attach(newcomer);
   if (!attached) {
     refuse(session->socket, attached.error());
-    return destroy(std::move(by_id_.extract(id.value).mapped()));
+    destroy(std::move(by_id_.extract(id.value).mapped()));
+    return nullptr;
   }
   ++next_id_.value;
 
   const pid_t process = session->memory.process();
   session->endpoint = attached->endpoint;
+  const wire::EndpointAddress& own = attached->address;
+  session->incarnation = wire::incarnation_of(own.agent, own.slot, own.generation);
   active_.push_back(id);
   note_use(*session);
   // Once a user has more descriptors in flight than a process may open, that process can send
   // none, and so can't attach. A hand-over has two, and all ranks together get a quarter.
-  session->unread_limit = open_file_limit() / 8 / expected_ranks();
+  session->unread_limit = share_of(open_file_limit()) / 8 / expected_ranks();
   poller_.watch(session->socket, EPOLLIN, {os::Source::session, id.value});
   poller_.watch(session->process, EPOLLIN, {os::Source::session, id.value});
   poller_.watch(session->doorbell, EPOLLIN | EPOLLET, {os::Source::session_doorbell, id.value});
@@ -403,6 +410,7 @@ void Sessions::admit(Newcomer& newcomer) {
       .self = attached->id,
       .unexpected_bytes = settings_.unexpected_bytes,
       .address = attached->address,
+      .engines = engine_.directory().engines(),
       .proof = plan_.secret.prove(wire::agent_purpose, {newcomer.request.nonce})};
   std::vector handed{session->doorbell.get(),    own_process_.get(),
                      table_file_.get(),          lenders_.board_file().get(),
@@ -412,6 +420,7 @@ void Sessions::admit(Newcomer& newcomer) {
   session->memory.use_storer(std::bind_front(&ipc::Couriers::store, &session->couriers));
   std::ranges::copy(session->couriers.rank_ends(), std::back_inserter(handed));
   if (!ipc::send_packet(session->socket, bytes_of(reply), handed)) end(*session);
+  return session;
 }
 
 /// The mapping only saves system calls. So arenas and send pools get at most half of the address
@@ -421,7 +430,8 @@ Outcome<Mapping> Sessions::map_if_it_fits(const Descriptor& file) const {
   for (const core::SessionId id : active_) wanted += by_id_.at(id.value)->memory.mapped_bytes();
   for (const auto& newcomer : newcomers_) wanted += newcomer->session->memory.mapped_bytes();
   constexpr std::uint64_t kept_for_the_agent = 256 * mebibyte;
-  if (wanted + std::max(wanted, kept_for_the_agent) > address_space_limit()) return Mapping{};
+  if (wanted + std::max(wanted, kept_for_the_agent) > share_of(address_space_limit()))
+    return Mapping{};
   auto mapping = Mapping::of_shared_memory(file);
   if (!mapping && has_address_space_limit()) return Mapping{};
   return mapping;
@@ -460,10 +470,9 @@ tl::expected<std::unique_ptr<Session>, wire::AttachRefusal> Sessions::open_sessi
   auto channel = Mapping::of_shared_memory(channel_file);
   Descriptor pool_file = take_file(files, AttachDescriptor::send_pool);
   auto send_pool = map_if_it_fits(pool_file);
-  if (!affords_pair_rings()) {
-    channel_file = {};
-    pool_file = {};
-  }
+  auto pair_files =
+      std::make_shared<PairFiles>(PairFiles{std::move(channel_file), std::move(pool_file)});
+  if (!affords_pair_rings()) pair_files.reset();
   Descriptor arena_file = take_file(files, AttachDescriptor::arena);
   const auto shared_arena = ipc::SharedFile::at(request.arena_address, arena_file);
   // It is closed at once, since the next descriptor may need its place.
@@ -489,8 +498,7 @@ tl::expected<std::unique_ptr<Session>, wire::AttachRefusal> Sessions::open_sessi
                          settings_.cross_memory);
   auto session = std::make_unique<Session>(std::move(applicant.socket), std::move(*process),
                                            std::move(*channel), std::move(memory));
-  session->channel_file = std::move(channel_file);
-  session->pool_file = std::move(pool_file);
+  session->pair_files = std::move(pair_files);
   return session;
 }
 

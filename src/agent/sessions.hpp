@@ -25,6 +25,14 @@
 
 namespace orrery::agent {
 
+/// What the other ends of an endpoint's pair rings map.
+struct PairFiles {
+  Descriptor channel;  ///< For the senders.
+  Descriptor pool;     ///< For the receivers.
+  /// The rings to it that other engines have yet to hand to their senders. The Crew guards them.
+  std::map<Incarnation, Descriptor> rings;
+};
+
 struct Session {
   Session(Descriptor local_socket, Descriptor process_handle, Mapping channel_memory,
           ipc::RankMemory rank_memory);
@@ -43,9 +51,8 @@ struct Session {
   std::size_t unread_limit = 0;  ///< With more hand-overs than this in its socket, it gets none.
   Descriptor process;
   Descriptor doorbell = os::make_doorbell();
-  /// Kept for the senders of its pair rings, unless descriptors are short.
-  Descriptor channel_file;
-  Descriptor pool_file;              ///< Likewise, for the receivers.
+  std::shared_ptr<PairFiles> pair_files;  ///< Null if descriptors are short.
+  Incarnation incarnation;
   std::shared_ptr<Mapping> mapping;  ///< A polling thread may keep it a little longer.
   ipc::Channel& channel;
   ipc::RankMemory memory;  ///< A thread that has the engine lock makes no call on it.
@@ -103,7 +110,7 @@ class Sessions {
   [[nodiscard]] bool has_newcomers() const { return !newcomers_.empty(); }
   /// The caller has it find a way in, and then passes it to `admit`, which may yet refuse it.
   std::shared_ptr<Newcomer> take_newcomer();
-  void admit(Newcomer& newcomer);
+  const Session* admit(Newcomer& newcomer);
   /// Takes a batch of commands from each rank. Returns how many there were.
   std::size_t take_commands();
   /// The commands since the last call, except those about pair rings. A rank that lends its core is
@@ -141,11 +148,17 @@ class Sessions {
 
   void greet_applicant();
   [[nodiscard]] std::size_t expected_ranks() const;
+  /// This engine's part of what the process may have.
+  [[nodiscard]] std::uint64_t share_of(std::uint64_t limit) const {
+    return limit / engine_.directory().engines().per_machine();
+  }
   [[nodiscard]] std::size_t needed_files() const;
   /// They cost one more descriptor for each rank.
-  [[nodiscard]] bool affords_pair_rings() const { return 2 * needed_files() <= open_file_limit(); }
+  [[nodiscard]] bool affords_pair_rings() const {
+    return 2 * needed_files() <= share_of(open_file_limit());
+  }
   [[nodiscard]] bool affords_evening() const {
-    return settings_.even_out && 3 * needed_files() <= open_file_limit();
+    return settings_.even_out && 3 * needed_files() <= share_of(open_file_limit());
   }
   [[nodiscard]] std::size_t couriers_per_rank() const;
   [[nodiscard]] Outcome<Mapping> map_if_it_fits(const Descriptor& file) const;

@@ -127,6 +127,8 @@ std::span<const SettingDescription> setting_descriptions() {
       seconds("error_deadline", &Settings::error_deadline, TimeLimit::least_seconds,
               TimeLimit::most_seconds,
               "seconds within which a loss gives errors; two fifths of them are a harmless pause"),
+      count("engines", &Settings::engines, 0, 32,
+            "engines among which each agent divides its ranks; 0 chooses by the ranks and cores"),
       choice("protocol", &Settings::protocol, {"automatic", "eager", "pull", "pipeline"},
              "the protocol that senders propose"),
       choice("network", &Settings::network, network_names(),

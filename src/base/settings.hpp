@@ -24,6 +24,8 @@ struct Settings {
   std::uint64_t pinned_bytes = 2 * gibibyte;
   std::uint64_t allocator_bytes = 64 * gibibyte;
   std::uint64_t error_deadline = TimeLimit::usual_seconds;
+  /// Of each agent. 0 leaves it to the launcher. See journal/several-engines.md.
+  std::uint64_t engines = 0;
   Protocol protocol = Protocol::automatic;
   /// Any other network is emulated, which shows how a program would fare on that link. It gains no
   /// speed, and is off since it only adds delays. Choose one to try a program or a protocol choice

@@ -13,7 +13,7 @@ namespace {
 
 Outcome<Descriptor> write_plan(const AgentStart& start, bool owned) {
   const wire::AgentPlan plan{start.secret, start.machine, static_cast<std::uint8_t>(owned),
-                             start.layout, static_cast<std::uint8_t>(start.ledger != nullptr)};
+                             start.layout, static_cast<std::uint8_t>(!start.ledgers.empty())};
   std::vector<std::byte> content = start.table.encode();
   content.insert(content.begin(), bytes_of(plan).begin(), bytes_of(plan).end());
   return create_memory_file("orrery-plan", content);
@@ -41,16 +41,22 @@ Outcome<OwnedAgent> spawn_agent(const AgentStart& start, Kinship kinship) {
   process.environment.set(variable::machine, std::to_string(start.machine.value));
   process.environment.set(wire::rank_processes_variable,
                           fmt::to_string(fmt::join(start.rank_processes, " ")));
+  process.environment.set(wire::agent_cores_variable, fmt::to_string(fmt::join(start.cores, " ")));
+  std::size_t engine = 0;
   const auto hand_over = [&](wire::AgentDescriptor place, const Descriptor& descriptor) {
-    process.descriptors.resize(static_cast<std::size_t>(place), null_device);
+    process.descriptors.resize(
+        static_cast<std::size_t>(place) + engine * wire::descriptors_per_engine, null_device);
     process.descriptors.push_back(descriptor.get());
   };
   hand_over(wire::AgentDescriptor::plan, *plan);
-  hand_over(wire::AgentDescriptor::rank_listener, start.post.ranks);
-  hand_over(wire::AgentDescriptor::stream_listener, start.post.network.streams);
-  hand_over(wire::AgentDescriptor::datagrams, start.post.network.datagrams);
-  hand_over(wire::AgentDescriptor::owner, theirs);
-  if (start.ledger != nullptr) hand_over(wire::AgentDescriptor::ledger, *start.ledger);
+  for (; engine < start.table.engines.per_machine(); ++engine) {
+    const AgentPost& post = start.post.of_engine(engine);
+    hand_over(wire::AgentDescriptor::rank_listener, post.ranks);
+    hand_over(wire::AgentDescriptor::stream_listener, post.network.streams);
+    hand_over(wire::AgentDescriptor::datagrams, post.network.datagrams);
+    if (engine == 0) hand_over(wire::AgentDescriptor::owner, theirs);
+    if (!start.ledgers.empty()) hand_over(wire::AgentDescriptor::ledger, start.ledgers[engine]);
+  }
   return spawn(process).map([&](pid_t started) { return OwnedAgent{started, std::move(ours)}; });
 }
 
@@ -76,6 +82,27 @@ Outcome<AgentPost> AgentPost::open(const wire::NetworkAddress& address) {
   auto network = os::open_agent_sockets(address);
   if (!network) return tl::unexpected(network.error());
   return AgentPost{std::move(name), std::move(ranks), std::move(*network)};
+}
+
+/// The ports after a free one may be taken.
+Outcome<AgentPost> AgentPost::open_for_engines(const wire::NetworkAddress& address,
+                                               std::size_t engines) {
+  for (int tries_left = address.port == 0 ? 1000 : 1;;) {
+    auto post = open(address);
+    if (!post) return post;
+    wire::NetworkAddress next = post->network.address;
+    std::string reason = "the agent's engines need more ports than follow its own";
+    while (post->further.size() + 1 < engines && ++next.port != 0) {
+      auto opened = open(next);
+      if (!opened) {
+        reason = opened.error();
+        break;
+      }
+      post->further.push_back(std::move(*opened));
+    }
+    if (post->further.size() + 1 == engines) return post;
+    if (--tries_left == 0) return tl::unexpected(reason);
+  }
 }
 
 wire::AgentId AgentPost::new_agent_id(wire::MachineId machine) const {

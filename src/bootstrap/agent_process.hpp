@@ -19,9 +19,15 @@ struct AgentPost {
   std::string name;
   ipc::PublicSocket ranks;
   os::AgentSockets network;
+  std::vector<AgentPost> further;  ///< Those of further engines, at the next ports.
 
   /// With a random name.
   static Outcome<AgentPost> open(const wire::NetworkAddress& address);
+  static Outcome<AgentPost> open_for_engines(const wire::NetworkAddress& address,
+                                             std::size_t engines);
+  [[nodiscard]] const AgentPost& of_engine(std::size_t index) const {
+    return index == 0 ? *this : further[index - 1];
+  }
 
   /// For a new start of an agent here. The job is left for the caller to fill in.
   [[nodiscard]] wire::AgentId new_agent_id(wire::MachineId machine) const;
@@ -36,8 +42,8 @@ struct AgentStart {
   wire::CoreLayout layout{};
   int errors = STDERR_FILENO;         ///< The agent's standard error.
   std::vector<pid_t> rank_processes;  ///< As in wire::rank_processes_variable.
-  /// From `create_ledger`, and the same for each successor. Null if there will be none.
-  const Descriptor* ledger = nullptr;
+  /// From `create_ledger`, by engine, and the same for each successor. Empty if there will be none.
+  std::span<const Descriptor> ledgers;
 };
 
 /// What an owner has heard from its agents.

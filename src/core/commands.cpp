@@ -121,8 +121,11 @@ bool Engine::execute(Endpoint& endpoint, const wire::SendCommand& command, ByteV
     return resolver_.hold(command.peer, command.request, {&endpoint, held});
   }
   if (!Endpoints::begin(endpoint, command.request)) return false;
-  if (command.peer.machine == endpoint.id.machine)
+  if (command.peer.machine == endpoint.id.machine) {
     pair_broker_.note_send(endpoint, command.peer.slot);
+  } else if (directory_.is_sibling(command.peer.machine)) {
+    pair_broker_.outlets().note_send(endpoint, command.peer);
+  }
   if (!is_possible(command.buffer)) {
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer, command.peer);
   } else if (command.direct.count != 0) {
@@ -300,6 +303,7 @@ bool Engine::execute(Endpoint& endpoint, const wire::StatisticsCommand& command)
   }
   admission_.refresh_all();
   Statistics statistics = environment_.statistics;
+  environment_.host.add_siblings(statistics);
   statistics.unexpected_bytes = endpoint.matcher.status->kept_bytes;
   statistics.unexpected_peak_bytes = endpoint.matcher.status->peak_bytes;
   endpoints_.complete(endpoint, {.request = command.request, .address = command.buffer.address},

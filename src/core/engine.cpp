@@ -71,6 +71,7 @@ void Engine::flush(bool bare_acknowledgements) {
     finish_requested_ = false;
     detector_.finish();
   }
+  pair_broker_.outlets().flush();
   links_.replace_backed_off_connections();
   links_.flush(bare_acknowledgements);
   detector_.flush();
@@ -176,7 +177,9 @@ wire::JobTable Engine::current_table() const {
 wire::Snapshot Engine::snapshot() {
   require_lock();
   admission_.refresh_all();
-  return SnapshotTaker(common_, sender_, puller_, direct_broker_).take();
+  wire::Snapshot snapshot = SnapshotTaker(common_, sender_, puller_, direct_broker_).take();
+  environment_.host.add_siblings(snapshot.header.statistics);
+  return snapshot;
 }
 
 void Engine::tick() {
@@ -194,6 +197,7 @@ void Engine::tick() {
   link_watchdog_.tick(elapsed, gap - elapsed);
   puller_.tick(elapsed);
   take_back_memory();
+  pins_.tick();
   accesses_.retry_busy();
   admission_.tick();
   pair_broker_.tick();
@@ -305,6 +309,7 @@ bool Engine::bytes_outlast_a_stop(const Machine& machine) const {
 void Engine::links_lost(std::span<Machine* const> machines, Cause cause) {
   for (Machine* machine : machines) {
     direct_broker_.note_link_lost(*machine, cause);
+    pair_broker_.note_link_lost(*machine);
     responder_.interrupt(machine->id);
     accesses_.abort(*machine);
     responder_.abort(*machine);

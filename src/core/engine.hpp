@@ -357,7 +357,7 @@ class Engine final : LinkObserver {
   Ledger ledger_{environment_, directory_};
   Endpoints endpoints_{environment_, directory_};
   const EnginePart common_{environment_, directory_, links_, endpoints_};
-  PinCache pins_{environment_};
+  PinCache pins_{environment_, directory_.engines().per_machine()};
   Regions regions_{environment_, endpoints_, pins_};
   Sender sender_{common_, pins_};
   EgressScheduler egress_{environment_, directory_, links_, sender_};

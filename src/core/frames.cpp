@@ -170,6 +170,7 @@ Engine::Reading Engine::read_frame(Machine& machine, ByteView& bytes) {
       return read<LastWordFrame>(machine, bytes, Urgency::idle, to(peer_failures_));
     case FrameKind::direct:
       return read<DirectFrame>(machine, bytes, Urgency::soon, to(direct_broker_));
+    case FrameKind::pair: return read<PairFrame>(machine, bytes, Urgency::idle, to(pair_broker_));
     case FrameKind::roster:
       return read<RosterFrame>(machine, bytes, Urgency::awaited, [&](RosterFrame, ByteView) {
         machine.link.state = LinkState::open;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "core/budgets.hpp"
 #include "core/session_id.hpp"
 #include "wire/frames.hpp"
 #include "wire/ledger.hpp"
@@ -45,9 +46,18 @@ class Host {
   virtual void add_to(wire::Snapshot& /*snapshot*/, SessionId /*session*/, wire::Slot /*slot*/,
                       std::size_t /*share*/) {}
   virtual wire::Pace pace() { return {}; }
+  /// The same for all engines of the agent, from each one's start.
+  virtual Budgets& budgets() { return own_budgets_; }
+  /// Adds what the agent's other engines have counted by their last tick.
+  virtual void add_siblings(Statistics& /*statistics*/) {}
   /// Gives both sessions the zeroed memory of the ring that the notice is about to announce.
   virtual bool share_ring(SessionId /*sender*/, SessionId /*receiver*/,
                           const wire::PairNotice& /*notice*/) {
+    return false;
+  }
+  /// The same in two steps, where the other end has another engine of this agent. The receiver's
+  /// notice comes first.
+  virtual bool share_ring_end(SessionId /*session*/, const wire::PairNotice& /*notice*/) {
     return false;
   }
   /// Whether that rank had better copy the buffer into a pair ring itself: a thread of it is
@@ -79,6 +89,9 @@ class Host {
 
   /// Unpredictable.
   virtual std::uint64_t random() = 0;
+
+ private:
+  Budgets own_budgets_;
 };
 
 }  // namespace orrery::core

@@ -12,19 +12,21 @@ constexpr Duration retry_pause = 10ms;
 }  // namespace
 
 Outcome<> AgentSupervisor::start() {
-  if (!ledger_ && plan_.options.on_failure != FailurePolicy::stop) {
+  const std::size_t engines = seat_.table.engines.per_machine();
+  while (ledgers_.size() < engines && plan_.options.on_failure != FailurePolicy::stop) {
     auto ledger = bootstrap::create_ledger();
     if (!ledger) return tl::unexpected(ledger.error());
-    ledger_ = std::move(*ledger);
+    ledgers_.push_back(std::move(*ledger));
   }
   seat_.table.age = Clock::now() - news_.job_began_at;
+  const MachineCores cores = machine_.cores.for_engines(engines);
   auto agent = bootstrap::start_owned_agent({.post = seat_.post,
                                              .table = seat_.table,
                                              .secret = plan_.secret,
                                              .machine = machine_.id,
-                                             .cores = machine_.cores.agent,
-                                             .layout = machine_.cores.layout,
-                                             .ledger = ledger_ ? &ledger_ : nullptr});
+                                             .cores = cores.agent,
+                                             .layout = cores.layout,
+                                             .ledgers = ledgers_});
   if (!agent) return tl::unexpected(agent.error());
   agent_ = std::move(*agent);
   news_.ran_at = Clock::now();

@@ -63,7 +63,8 @@ class AgentSupervisor {
   bootstrap::AgentNews news_{Clock::now() - seat_.table.age};
   bootstrap::OwnedAgent agent_;
   std::optional<wire::JobEnding> earlier_ending_;  ///< What the agents before it have known.
-  Descriptor ledger_;  ///< What each agent leaves to the next. None if its death stops the job.
+  /// What each agent leaves to the next, by engine. None if its death stops the job.
+  std::vector<Descriptor> ledgers_;
   /// What a paused agent's socket had no room for. At most one for each slot.
   std::vector<wire::RankExit> untold_;
   std::set<wire::Slot> stopped_;

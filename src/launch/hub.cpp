@@ -296,6 +296,12 @@ void Hub::hand_out_table_if_all_are_here() {
       table.ranks.push_back({agent_id.machine, {slot}});
     }
   }
+  std::size_t engines = wire::EngineMap::most_per_machine;
+  const std::size_t ranks = seats_.front()->join->ranks;
+  for (const Member* member : seats_)
+    engines =
+        std::min<std::size_t>(engines, member->join->ranks == ranks ? member->join->engines : 1);
+  table.engines = wire::EngineMap::dividing(seats_.size(), ranks, engines);
   wire::NetworkAddress& first = table.machines[0].address;
   if (bootstrap::is_wildcard(first))
     first.host = own_address(uses_ipv4 || plan_.listens_at_any_ipv4()).host;

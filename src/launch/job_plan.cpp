@@ -133,6 +133,25 @@ Outcome<> place_machines(JobPlan& plan) {
   return {};
 }
 
+/// Further engines pay where ranks have cores of their own and talk to other machines. They need
+/// further ports, which a firewall may not pass if the user has named one. A card has one engine.
+void choose_engines(JobPlan& plan) {
+  constexpr std::size_t ranks_for_an_engine = 8;
+  constexpr std::size_t ranks_that_fill_a_spare_core = 32;
+  const Settings settings = Settings::from_environment().value();
+  const std::size_t ranks = plan.options.ranks_per_machine;
+  const MachineCores& cores = plan.local_machines.front().cores;
+  const bool is_crowded = cores.layout == wire::CoreLayout::full ||
+                          (!cores.spare.empty() && ranks >= ranks_that_fill_a_spare_core);
+  const bool pays = plan.options.machines > 1 && cores.binding == Binding::core && is_crowded &&
+                    (!plan.listen || plan.listen->port == 0);
+  const std::size_t wanted = settings.engines > 0 ? settings.engines
+                             : pays               ? ranks / ranks_for_an_engine
+                                                  : 1;
+  if (settings.network == NetworkName::native)
+    plan.engines = wire::EngineMap::dividing(1, ranks, wanted).per_machine();
+}
+
 bool needs_pmix(const JobPlan& plan) {
   if (plan.options.pmix != PmixChoice::automatic) return plan.options.pmix == PmixChoice::on;
   const Linkage linkage = linkage_of(plan.program);
@@ -188,6 +207,7 @@ tl::expected<JobPlan, Failure> JobPlan::from(const Options& options) {
                           .and_then([&] { return place_machines(plan); });
   if (!usable) return tl::unexpected(Failure{exit_status::bad_usage, usable.error()});
 
+  choose_engines(plan);
   const auto program = find_program_to_run(options.command[0]);
   if (!program) return tl::unexpected(program.error());
   plan.program = *program;

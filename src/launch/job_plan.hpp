@@ -56,6 +56,7 @@ struct JobPlan {
   Secret secret;
   SharedSettings settings;
   bool is_traced = false;
+  std::size_t engines = 1;  ///< The most that an agent here may have. The meeting takes the least.
   std::vector<LocalMachine> local_machines;
   /// The addresses of `meet` or `rejoin`. There may be none yet, unless the meeting is held here.
   std::vector<wire::NetworkAddress> contacts;

@@ -97,6 +97,15 @@ MachineCores divide(Units share, std::size_t affordable, const Options& options)
 
 }  // namespace
 
+MachineCores MachineCores::for_engines(std::size_t count) const {
+  if (count == 1 || layout != wire::CoreLayout::spare || spare.size() >= count || own.empty())
+    return *this;
+  MachineCores cores = *this;
+  cores.agent.assign(ranks.begin(), ranks.end() - std::ssize(spare));
+  cores.layout = wire::CoreLayout::full;
+  return cores;
+}
+
 Topology discover_topology() {
   hwloc_topology_t host = nullptr;
   if (::hwloc_topology_init(&host) != 0) return {};

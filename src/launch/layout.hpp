@@ -37,6 +37,8 @@ struct MachineCores {
   [[nodiscard]] const Cores& of_rank(std::size_t slot) const {
     return binding == Binding::core && !own.empty() ? own[slot] : ranks;
   }
+  /// Unless each engine can have a spare core, all of them work on their ranks' cores.
+  [[nodiscard]] MachineCores for_engines(std::size_t count) const;
 };
 
 /// Deals the cores out to `machines` machines. A "core" is a physical one with all its threads

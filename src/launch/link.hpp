@@ -57,7 +57,8 @@ struct Join {
   SharedSettings settings;
   /// Where the agent could listen instead, in the other family. The port is 0 if nowhere.
   wire::NetworkAddress alternative;
-  std::uint16_t runs_steward = 0;
+  std::uint8_t runs_steward = 0;
+  std::uint8_t engines = 1;  ///< The most that its agent may have.
 };
 
 /// An encoded message, shared by all the links that it goes out on.

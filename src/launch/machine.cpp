@@ -46,6 +46,8 @@ Machine::Machine(const JobPlan& plan, const LocalMachine& place, Seat seat,
       watcher_(std::move(watcher)),
       agent_(loop_, plan, place, seat_),
       agent_restarts_(plan.options.restarts_per_minute) {
+  // The meeting may have settled on fewer engines than this machine has offered.
+  while (seat_.post.further.size() > seat_.table.engines.further) seat_.post.further.pop_back();
   Rank rank;
   for (const wire::PeerId peer : seat_.table.ranks) {
     if (peer.machine == place.id) ranks_.emplace_back(*this, rank, peer.slot);

@@ -12,13 +12,16 @@ bootstrap::Environment rank_environment(const JobPlan& plan, const LocalMachine&
   const std::size_t slot = seat.table.ranks[rank.value].slot.value;
   const Cores own = slot < machine.cores.own.size() ? machine.cores.own[slot] : Cores{};
 
+  const wire::EngineMap engines = seat.table.engines;
+  const wire::MachineId engine = engines.by_engine(seat.table.ranks[rank.value]).machine;
+
   auto environment =
       plan.environment_of_stewards.value_or(bootstrap::Environment::of_this_process());
   environment.set(variable::rank, std::to_string(rank.value));
   environment.set(variable::size, std::to_string(seat.table.ranks.size()));
   environment.set(variable::machine, std::to_string(machine.id.value));
   environment.set(variable::slot, std::to_string(slot));
-  environment.set(variable::agent_name, seat.post.name);
+  environment.set(variable::agent_name, seat.post.of_engine(engines.index_of(engine)).name);
   environment.set(variable::rank_cores, fmt::to_string(fmt::join(own, ",")));
   environment.set(variable::spare_cores, fmt::to_string(fmt::join(machine.cores.spare, ",")));
   environment.set(Secret::variable, plan.phrase);

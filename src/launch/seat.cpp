@@ -97,7 +97,7 @@ Outcome<std::pair<bootstrap::AgentPost, wire::AgentId>> open_post(const JobPlan&
                                                                   wire::MachineId machine,
                                                                   wire::NetworkAddress reachable) {
   reachable.port = 0;
-  auto post = bootstrap::AgentPost::open(plan.listen.value_or(reachable));
+  auto post = bootstrap::AgentPost::open_for_engines(plan.listen.value_or(reachable), plan.engines);
   if (!post) return tl::unexpected(post.error());
   wire::AgentId agent_id = post->new_agent_id(machine);
   if (bootstrap::is_wildcard(agent_id.address)) agent_id.address.host = reachable.host;
@@ -132,7 +132,8 @@ tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine,
                   static_cast<std::uint32_t>(plan.options.ranks_per_machine),
                   plan.settings,
                   alternative ? alternative->new_agent_id(machine).address : wire::NetworkAddress{},
-                  plan.runs_stewards()};
+                  plan.runs_stewards(),
+                  static_cast<std::uint8_t>(plan.engines)};
   (*hub)->send(
       {.kind = Message::Kind::join, .body = {bytes_of(join).begin(), bytes_of(join).end()}});
 
@@ -156,7 +157,7 @@ tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine,
       std::ranges::any_of(plan.contacts, is_chosen)) {
     // The port was held at all addresses, and the agent needs only this one.
     opened->first = {};
-    auto narrowed = bootstrap::AgentPost::open(chosen);
+    auto narrowed = bootstrap::AgentPost::open_for_engines(chosen, plan.engines);
     if (!narrowed) return failed(narrowed.error());
     opened->first = std::move(*narrowed);
   }
@@ -207,6 +208,7 @@ tl::expected<Seat, Failure> rejoin(JobPlan& plan, wire::MachineId machine) {
   const auto equal = require_equal(plan.settings, "on this machine", table.settings, "in the job");
   if (!equal) return tl::unexpected(Failure{exit_status::bad_usage, equal.error()});
   ask_witnesses(table, machine, plan);
+  plan.engines = table.engines.per_machine();
   auto opened = open_post(plan, machine, reachable);
   if (!opened) return failed(opened.error());
   table.seat(opened->second);

@@ -4,7 +4,7 @@
 
 #include "base/secret.hpp"
 #include "wire/core_layout.hpp"
-#include "wire/identity.hpp"
+#include "wire/engine_map.hpp"
 
 namespace orrery::wire {
 
@@ -18,7 +18,7 @@ struct AttachChallenge {
 /// Rank to agent, with the descriptors below.
 struct AttachRequest {
   std::uint32_t wire_version = version;
-  Slot slot = no_slot;  ///< A rank's slot, or `no_slot` for a new endpoint.
+  Slot slot = no_slot;  ///< A rank's slot on its machine, or `no_slot` for a new endpoint.
   /// Whether this process has outlived an earlier agent. Messages were then lost, so every peer
   /// is reported as lost and resumed.
   std::uint8_t survivor = 0;
@@ -70,6 +70,8 @@ struct AttachReply {
   PeerId self;
   std::uint64_t unexpected_bytes = 0;  ///< The agent's setting.
   EndpointAddress address;
+  EngineMap engines;
+  std::uint32_t unused = 0;
   Proof proof{};  ///< Of `agent_purpose`, over the rank's nonce.
 };
 

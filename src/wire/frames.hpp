@@ -40,6 +40,7 @@ enum class FrameKind : std::uint8_t {
   last_word,
   ack_request,
   direct,  ///< See direct_protocol.hpp.
+  pair,    ///< See pair_protocol.hpp.
 };
 
 /// Everything up to `position` has taken effect, except what a NACK has said otherwise of.

@@ -10,7 +10,7 @@ struct Header {
   std::uint32_t ranks = 0;
   Duration age{};
   SharedSettings settings;
-  std::uint32_t unused = 0;
+  EngineMap engines;
   Duration seated_over{};
 };
 
@@ -35,10 +35,39 @@ Outcome<> check(const JobTable& table) {
       return failure("the job's table has a stray rank on machine {}", rank.machine.value);
     }
   }
+  if (table.engines == EngineMap{}) return {};
+  const EngineMap map = table.engines;
+  const std::size_t entries = table.machines.size();
+  if ((entries != map.machines && entries != map.machines * map.per_machine()) ||
+      map !=
+          EngineMap::dividing(map.machines, table.ranks.size() / map.machines, map.per_machine()))
+    return failure("the job's table has impossible engines");
   return {};
 }
 
 }  // namespace
+
+JobTable JobTable::by_engine() const {
+  JobTable table = *this;
+  for (std::size_t index = 1; index < engines.per_machine(); ++index) {
+    for (AgentId agent_id : machines) {
+      // Those of its endpoints take the lower 32 bits.
+      agent_id.incarnation.value += std::uint64_t{index} << 40;
+      agent_id.address.port += index;
+      agent_id.machine = engines.engine(agent_id.machine, index);
+      table.machines.push_back(agent_id);
+    }
+  }
+  for (PeerId& rank : table.ranks) rank = engines.by_engine(rank);
+  return table;
+}
+
+JobTable JobTable::by_machine() const {
+  JobTable table = *this;
+  table.machines.resize(machine_count());
+  for (PeerId& rank : table.ranks) rank = engines.by_machine(rank);
+  return table;
+}
 
 /// The nearest neighbours watch the place all the time, so they are the least likely to be behind.
 std::vector<AgentId> JobTable::witnesses_for(MachineId machine) const {
@@ -75,7 +104,7 @@ std::vector<std::byte> JobTable::encode() const {
                       static_cast<std::uint32_t>(ranks.size()),
                       age,
                       settings,
-                      0,
+                      engines,
                       seated_over};
   const ByteView agent_ids = std::as_bytes(std::span{machines});
   const ByteView places = std::as_bytes(std::span{ranks});
@@ -92,9 +121,10 @@ Outcome<JobTable> JobTable::decode(ByteView bytes) {
       bytes.size() != header->machines * sizeof(AgentId) + header->ranks * sizeof(PeerId)) {
     return failure("the job's table has the wrong length");
   }
-  if (header->unused != 0) return failure("the job's table has an unknown field");
-  JobTable table{
-      .age = header->age, .settings = header->settings, .seated_over = header->seated_over};
+  JobTable table{.age = header->age,
+                 .settings = header->settings,
+                 .seated_over = header->seated_over,
+                 .engines = header->engines};
   while (table.machines.size() < header->machines) table.machines.push_back(*take<AgentId>(bytes));
   while (const auto rank = take<PeerId>(bytes)) table.ranks.push_back(*rank);
   return check(table).map([&] { return std::move(table); });

@@ -6,7 +6,7 @@
 #include "base/outcome.hpp"
 #include "base/secret.hpp"
 #include "wire/core_layout.hpp"
-#include "wire/identity.hpp"
+#include "wire/engine_map.hpp"
 
 namespace orrery::wire {
 
@@ -26,6 +26,16 @@ struct JobTable {
   /// The seat of the start that `seat` has last displaced. The newcomer is certainly the later of
   /// those two, whatever the clocks have done.
   Duration seated_over{};
+  EngineMap engines;
+
+  /// The table as the engines and their ranks know it, with an entry in `machines` for each engine.
+  /// A further engine listens at the next port. Launchers use the table `by_machine`.
+  [[nodiscard]] JobTable by_engine() const;
+  [[nodiscard]] JobTable by_machine() const;
+  /// Of either form.
+  [[nodiscard]] std::size_t machine_count() const {
+    return engines.further > 0 ? engines.machines : machines.size();
+  }
 
   /// Whom a machine asks for their tables before it rejoins, since its informant may be behind.
   [[nodiscard]] std::vector<AgentId> witnesses_for(MachineId machine) const;
@@ -53,6 +63,12 @@ enum class AgentDescriptor : int {
   owner,
   ledger,  ///< The memory file of wire/ledger.hpp, if the plan is `replaceable`.
 };
+
+/// Each further engine has its own of all but the plan and the owner, at so much higher numbers.
+inline constexpr int descriptors_per_engine = 5;
+/// Lists the agent's cores in the order of their ranks, with spaces between them. Engines divide
+/// them.
+inline constexpr const char* agent_cores_variable = "ORRERY_CORES_OF_AGENT";
 
 /// Nobody tells an agent without an owner of its ranks' exits. So this variable of its environment
 /// may list their process ids, by slot and with spaces between them. The agent of a lone endpoint

@@ -2,6 +2,7 @@
 // and report rings, in order with all others.
 #pragma once
 
+#include "wire/frames.hpp"
 #include "wire/pair_ring.hpp"
 #include "wire/reports.hpp"
 
@@ -68,6 +69,31 @@ struct PairPacket {
   std::uint64_t serial = 0;
 };
 
-static_assert(Plain<PairCommand> && Plain<PairNotice>);
+enum class PairStep : std::uint8_t {
+  // To the receiver's engine.
+  ask,    ///< It answers with `granted` or `refused`.
+  admit,  ///< So many of the sender's messages have been passed on, or have failed.
+  wake,
+  // To the sender's.
+  granted,
+  refused,
+  closed,
+};
+
+/// Between two engines of one agent, about a ring from an endpoint of one to an endpoint of the
+/// other.
+struct PairFrame {
+  FrameKind kind = FrameKind::pair;
+  PairStep step{};
+  Slot sender;
+  Slot receiver;
+  std::uint16_t unused = 0;
+  std::uint64_t number = 0;    ///< The count for `admit`, and the ring's serial for `granted`.
+  std::uint64_t capacity = 0;  ///< For `ask` and `granted`.
+  Incarnation of_sender;
+  Incarnation of_receiver;  ///< For `granted`.
+};
+
+static_assert(Plain<PairFrame> && Plain<PairCommand> && Plain<PairNotice>);
 
 }  // namespace orrery::wire

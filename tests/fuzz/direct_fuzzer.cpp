@@ -117,7 +117,7 @@ struct Rank final : core::MatcherHost, core::PairHost, core::DirectHost {
   core::PolledWords words;
   core::Matcher matcher{*this, status, mebibyte};
   core::PairRings rings{*this, matcher, status, words, self};
-  core::DirectConnections direct{*this, sockets, rings.receiver(), status, self};
+  core::DirectConnections direct{*this, sockets, rings.receiver(), status};
 };
 
 ByteView some_payload(Input& input) {

@@ -50,7 +50,7 @@ set(self --machines 1 --ranks-per-machine 1)
 set(one_machine --machines 1 --ranks-per-machine 3)
 set(network --machines 3 --ranks-per-machine 1)
 
-set(usual -Fault*:Flooded*:Huge*:Large*:Many*:Segments*:Staging*Little)
+set(usual -Engines*:Fault*:Flooded*:Huge*:Large*:Many*:Segments*:Staging*Little)
 if(ORRERY_SANITIZERS)
   # They check each block of a strided buffer by itself, so they see those under one setting only.
   set(strided Strided*:Progress.Strided*:Progress.Listed*)
@@ -111,7 +111,7 @@ endforeach()
 conformance(alone Groups*:Endpoints*:BadInput*:OneSided*)
 conformance(polling Messages.Bursts*:Waiting* LAUNCH --machines 2 --ranks-per-machine 1 --poll)
 foreach(machines 1 2)
-  full_conformance(${machines} -Fault*:Flooded*:Huge*:Large*:Many*:Segments* ${machines} 2)
+  full_conformance(${machines} -Engines*:Fault*:Flooded*:Huge*:Large*:Many*:Segments* ${machines} 2)
 endforeach()
 if(NOT ORRERY_SANITIZERS)
   full_conformance(segments Segments* 1 5)
@@ -134,6 +134,20 @@ conformance(segments Segments* LAUNCH --machines 1 --ranks-per-machine 5)
 foreach(fault Death Leave Stop)
   fault_conformance(segments.${fault} FaultInSegment.${fault} 1 3)
 endforeach()
+# With two engines in each agent, so that some neighbours have the same one and some don't.
+set(engines SETTINGS ORRERY_ENGINES=2)
+conformance(engines ${usual} LAUNCH --machines 2 --ranks-per-machine 3 ${engines})
+conformance(engines.segments Segments* LAUNCH --machines 1 --ranks-per-machine 5 ${engines})
+conformance(engines.machine Engines* LAUNCH --machines 2 --ranks-per-machine 2 ${engines}
+            ORRERY_PINNED_BYTES=16M ORRERY_ENVELOPE_LIMIT=1024 ORRERY_DIRECT_CONNECTIONS=off)
+foreach(fault DeadReceiver NoSend DyingSender)
+  conformance(engines.pair.${fault} FaultOfPair.${fault}* LAUNCH ${one_machine} --on-failure continue
+              SETTINGS ORRERY_ENGINES=3)
+endforeach()
+conformance(engines.KilledAgent Fault.KilledAgent* LAUNCH --machines 2 --ranks-per-machine 2
+            --on-failure continue ${engines})
+conformance(engines.RestartedRank Fault.RestartedRank* LAUNCH --machines 2 --ranks-per-machine 2
+            --on-failure restart --restarts-per-minute 1 ${engines})
 conformance(nine_ranks Collectives*:Groups* LAUNCH --machines 3 --ranks-per-machine 3)
 if(NOT ORRERY_SANITIZERS)
   # Enough machines for two rounds of teams, and for some without a place.

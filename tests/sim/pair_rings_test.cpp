@@ -30,6 +30,35 @@ TEST(Simulation, PairRingsKeepThePromises) {
   EXPECT_GT(messages, 50 * seeds);
 }
 
+TEST(Simulation, PairRingsBetweenEnginesKeepThePromises) {
+  std::uint64_t messages = 0;
+  for (std::uint64_t seed = 0; seed < seeds / 4; ++seed) {
+    const TrialPlan plan{.seed = seed,
+                         .stops = seed % 6 == 3,
+                         .leavers = seed % 6 == 4,
+                         .pairs = true,
+                         .engines = true};
+    const TrialResult result = run_trial(plan);
+    EXPECT_EQ(result.violation, "")
+        << "replay with: simulate --verbose --pairs --engines --seed " << seed
+        << (plan.stops ? " --stops" : "") << (plan.leavers ? " --leavers" : "");
+    messages += result.pair_messages;
+  }
+  EXPECT_GT(messages, 10 * seeds);
+}
+
+TEST(Simulation, APairOfTwoEnginesGetsARing) {
+  CheckedWorld world({.machines = 2,
+                      .ranks_per_machine = 1,
+                      .engines = wire::EngineMap::dividing(1, 2, 2),
+                      .messages_before_ring = 0});
+  for (const bool is_in_ring : {false, true}) {
+    EXPECT_EQ(world.rank(0).send(world.rank(1).id(), {}).report.has_value(), is_in_ring);
+    world.run_for(20ms);
+  }
+  EXPECT_EQ(world.timeline.violation(), "");
+}
+
 std::string first_violation(Pairs::Bug bug) {
   for (std::uint64_t seed = 0; seed < 400; ++seed) {
     TrialPlan plan{

@@ -62,6 +62,26 @@ TEST(JobTable, WitnessesAreTheNearestOtherMachines) {
   EXPECT_EQ(pair.witnesses_for({0}), std::vector{pair.machines[1]});
 }
 
+TEST(JobTable, EachEngineIsAMachineWithRanksFromSlotZero) {
+  JobTable table = table_of(3, 0s);
+  for (const AgentId& agent_id : table.machines) {
+    for (Slot slot; slot.value < 7; ++slot.value) table.ranks.push_back({agent_id.machine, slot});
+  }
+  table.engines = EngineMap::dividing(3, 7, 3);
+  const JobTable engines = JobTable::decode(table.by_engine().encode()).value();
+  EXPECT_EQ(engines.machines.size(), 9);
+  EXPECT_EQ(engines.machine_count(), 3);
+  EXPECT_EQ(engines.ranks[13], (PeerId{{7}, {0}}));
+  EXPECT_EQ(engines.machines[7].address.port, 2);
+  EXPECT_FALSE(is_start_under(engines.machines[1], engines.machines[7].incarnation));
+  EXPECT_EQ(engines.by_machine().encode(), table.encode());
+
+  for (const EngineMap impossible : {EngineMap{0, 1, 4}, {2, 2, 3}, {3, 2, 0}, {3, 2, 4}}) {
+    table.engines = impossible;
+    EXPECT_FALSE(JobTable::decode(table.encode()));
+  }
+}
+
 TEST(JobTable, AnImpossibleAgeIsRefused) {
   EXPECT_EQ(JobTable::decode(table_of(2, 5s).encode()).value().age, 5s);
   EXPECT_FALSE(JobTable::decode(table_of(2, -1s).encode()));

@@ -20,7 +20,8 @@ void do_without(std::string_view what, const wire::AgentId& self, const std::str
 
 }  // namespace
 
-Instruments::Instruments(const Settings& settings, const os::Poller& poller, core::Engine& engine) {
+Instruments::Instruments(const Settings& settings, const os::Poller& poller, core::Engine& engine,
+                         Crew& crew) {
   const wire::AgentId& self = engine.directory().self().agent_id;
   if (!settings.trace_folder.empty()) {
     if (auto file = TraceFile::create(settings, engine.current_table(), self.machine)) {
@@ -30,10 +31,11 @@ Instruments::Instruments(const Settings& settings, const os::Poller& poller, cor
       do_without("trace", self, file.error());
     }
   }
-  if (!settings.metrics.empty()) {
+  if (!settings.metrics.empty() && engine.directory().engines().index_of(self.machine) == 0) {
     if (auto listener = listen_for_scrapers(settings, self)) {
-      metrics_ = std::make_unique<MetricsServer>(
-          std::move(*listener), [&engine] { return format_metrics(engine.snapshot()); });
+      metrics_ = std::make_unique<MetricsServer>(std::move(*listener), [&] {
+        return format_metrics(crew.with_siblings(0, engine.snapshot()));
+      });
       poller.watch(metrics_->descriptor(), EPOLLIN, {os::Source::metrics});
     } else {
       do_without("metrics", self, listener.error());

@@ -1,6 +1,7 @@
 // The trace and the metrics of one agent. Neither exists unless its setting asks for it.
 #pragma once
 
+#include "agent/crew.hpp"
 #include "agent/insight/metrics_server.hpp"
 #include "agent/insight/trace_file.hpp"
 #include "core/engine.hpp"
@@ -10,7 +11,7 @@ namespace orrery::agent {
 class Instruments {
  public:
   /// One that can't be set up is reported on standard error. The job goes on without it.
-  Instruments(const Settings& settings, const os::Poller& poller, core::Engine& engine);
+  Instruments(const Settings& settings, const os::Poller& poller, core::Engine& engine, Crew& crew);
 
   void serve_metrics(Instant now) { metrics_->serve(now); }
   void tick() {

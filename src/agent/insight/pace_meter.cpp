@@ -22,7 +22,7 @@ wire::Share as_share(double share) {
 
 }  // namespace
 
-void PaceMeter::tick(Instant now) {
+bool PaceMeter::tick(Instant now) {
   const double waited = read_accounts(now);
   watch_links(now, seconds(now - std::exchange(ticked_at_, now)), waited);
   const std::uint64_t turn = ++ticks_ % ticks_per_reading;
@@ -32,14 +32,14 @@ void PaceMeter::tick(Instant now) {
     is_any_active |= is_active(process);
   }
   if (turn == 0 && is_any_active) read_cores();
-  if (turn == 0) publish();
+  return turn == 0;
 }
 
-void PaceMeter::publish() const {
+void PaceMeter::publish(absl::FunctionRef<wire::Pace()> of_machine) const {
   std::optional<wire::Pace> latest;
   sessions_.for_each([&](const Session& session) {
     if (session.channel.pace.is_wanted.exchange(0) == 0) return;
-    if (!latest) latest = pace();
+    if (!latest) latest = of_machine();
     session.channel.pace.write(*latest);
   });
 }
@@ -146,7 +146,8 @@ wire::RankPace PaceMeter::pace_of(const Process& process, double foreign) const 
 
 wire::Pace PaceMeter::pace() const {
   ipc::CoreSet all = own_cores_;
-  double job_cpu = own_cpu_.rates().front();
+  double job_cpu =
+      own_cpu_.rates().front() / static_cast<double>(directory_.engines().per_machine());
   for (const auto& [id, process] : processes_) {
     all |= process.cores;
     job_cpu += process.recent.rates().back();

@@ -16,7 +16,10 @@ class PaceMeter {
   PaceMeter(const Sessions& sessions, core::Engine& engine)
       : sessions_(sessions), engine_(engine), directory_(engine.directory()) {}
 
-  void tick(Instant now);
+  /// True if it is time to `publish`.
+  bool tick(Instant now);
+  /// Gives the ranks that want it the pace of the whole machine.
+  void publish(absl::FunctionRef<wire::Pace()> of_machine) const;
   [[nodiscard]] wire::Pace pace() const;
 
  private:
@@ -54,7 +57,6 @@ class PaceMeter {
   double read_accounts(Instant now);
   static void read_clocks(pid_t id, Process& process);
   void read_cores();
-  void publish() const;
   void watch_links(Instant now, double span, double waited);
   [[nodiscard]] bool is_active(const Process& process) const;
   [[nodiscard]] CoreShares shares_of(const ipc::CoreSet& cores) const;

@@ -15,14 +15,20 @@ class Painter {
   Painter(const JobAccess& job, const std::vector<Response>& responses) : responses_(responses) {
     job_snapshot_.job = job.name();
     for (const Response& response : responses) {
-      places_[{response.agent_id.job, response.agent_id.machine}] = job_snapshot_.machines.size();
+      const wire::AgentId& agent_id = response.agent_id;
+      places_[{agent_id.job, agent_id.machine}] = machine_of_.size();
+      const wire::MachineId machine = job.table.engines.machine_of(agent_id.machine);
+      const bool is_further =
+          agent_id.job == job.table.machines.front().job && machine != agent_id.machine;
+      machine_of_.push_back(is_further ? machine.value : job_snapshot_.machines.size());
+      if (is_further) continue;
       job_snapshot_.machines.push_back(
           {os::to_string(response.agent_id.address),
            response.snapshot.map([](const wire::Snapshot& snapshot) { return snapshot.header; })});
     }
     std::vector<rank::Whereabouts> world;
     for (Rank rank; rank.value < std::ssize(job.table.ranks); ++rank.value) {
-      const wire::PeerId place = job.table.ranks[rank.value];
+      const wire::PeerId place = job.table.engines.by_engine(job.table.ranks[rank.value]);
       party_at(place.machine.value, place.slot, rank);
       world.push_back({job.table.machines.front().job, place});
     }
@@ -48,9 +54,10 @@ class Painter {
     }
     if (entry->second == next) {
       job_snapshot_.parties.push_back(
-          {rank != no_rank ? fmt::format("rank {}", rank.value)
-                           : fmt::format("endpoint {} of machine {}", slot.value, machine),
-           rank, machine});
+          {rank != no_rank
+               ? fmt::format("rank {}", rank.value)
+               : fmt::format("endpoint {} of machine {}", slot.value, machine_of_[machine]),
+           rank, machine_of_[machine]});
     }
     return entry->second;
   }
@@ -75,19 +82,20 @@ class Painter {
   }
 
   void add_lists(std::size_t machine, const wire::Snapshot& snapshot) {
+    MachineSight& sight = job_snapshot_.machines[machine_of_[machine]];
     std::map<wire::MachineId, std::size_t> linked;
     for (const wire::SnapshotLink& link : snapshot.links) {
       const std::size_t place = linked[link.id] =
           places_[{link.agent_id.job, link.agent_id.machine}];
-      if (link.lost != 0)
-        job_snapshot_.machines[machine].lost_machines.push_back(static_cast<int>(place));
+      if (link.lost != 0 && std::ranges::count(sight.lost_machines, machine_of_[place]) == 0)
+        sight.lost_machines.push_back(static_cast<int>(machine_of_[place]));
     }
-    wire::Pace& pace = job_snapshot_.machines[machine].pace;
-    pace.stolen = snapshot.pace.stolen;
+    wire::Pace& pace = sight.pace;
+    pace.stolen = std::max(pace.stolen, snapshot.pace.stolen);
     for (wire::LinkPace link : snapshot.pace.links) {
       const auto found = linked.find(link.peer);
-      if (found == linked.end()) continue;
-      link.peer.value = static_cast<std::uint16_t>(found->second);
+      if (found == linked.end() || machine_of_[found->second] == machine_of_[machine]) continue;
+      link.peer.value = static_cast<std::uint16_t>(machine_of_[found->second]);
       pace.links.push_back(link);
     }
     for (const wire::RankPace& rank : snapshot.pace.ranks) {
@@ -127,6 +135,8 @@ class Painter {
 
   const std::vector<Response>& responses_;
   JobSnapshot job_snapshot_;
+  /// By response. Each engine gives one, and elsewhere in this class counts as a machine.
+  std::vector<std::size_t> machine_of_;
   std::map<std::pair<std::uint64_t, wire::MachineId>, std::size_t> places_;
   std::map<std::pair<std::size_t, wire::Slot>, PartyIndex> by_slot_;
   std::map<std::pair<std::size_t, Rank>, PartyIndex> by_rank_;

@@ -62,9 +62,10 @@ std::vector<Response> survey(const JobAccess& job, Duration patience) {
   };
   std::map<decltype(place_of({})), Response> places;
   std::set<Incarnation> asked;
-  for (const wire::AgentId& agent_id : job.table.machines) asked.insert(agent_id.incarnation);
+  const std::vector<wire::AgentId> engines = job.table.by_engine().machines;
+  for (const wire::AgentId& agent_id : engines) asked.insert(agent_id.incarnation);
 
-  for (std::vector<wire::AgentId> agent_ids = job.table.machines; !agent_ids.empty();) {
+  for (std::vector<wire::AgentId> agent_ids = engines; !agent_ids.empty();) {
     for (Response& response : ask_all(std::exchange(agent_ids, {}), job.secret, patience)) {
       asked.insert(response.agent_id.incarnation);
       if (response.snapshot) {

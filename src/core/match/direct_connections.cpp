@@ -56,7 +56,7 @@ bool DirectConnections::send_to_other_machine(wire::SendCommand& command, ByteVi
 }
 
 bool DirectConnections::read(const wire::AccessCommand& command) {
-  if (command.peer.machine == self_.machine) return false;
+  if (parts_.receiver.is_neighbour(command.peer)) return false;
   const auto place = place_of(command.peer);
   if (!place) ask_if_worthwhile(command.peer, command.buffer.length);
   if (!place || !connections_[*place]->try_to_read(command)) return false;

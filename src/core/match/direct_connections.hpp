@@ -15,17 +15,16 @@ class DirectConnections {
 
   DirectConnections(
       DirectHost& host, DirectSockets& sockets, PairReceiver& receiver, wire::MatcherStatus& status,
-      wire::PeerId self,
       std::uint32_t messages_before_asking = DirectPolicy::usual_messages_before_asking)
       : policy_(messages_before_asking),
         parts_{host, sockets, policy_, receiver},
-        status_(status),
-        self_(self) {}
+        status_(status) {}
 
   /// For every SendCommand, whose buffer holds `payload` until the completion unless that is empty.
   /// False if the caller has to submit the command, as this has changed it.
   bool send(wire::SendCommand& command, ByteView payload, Instant now) {
-    return command.peer.machine != self_.machine && send_to_other_machine(command, payload, now);
+    return !parts_.receiver.is_neighbour(command.peer) &&
+           send_to_other_machine(command, payload, now);
   }
   /// Whether an owner might answer a read sooner than its agent, and the poster is likely to care.
   [[nodiscard]] bool is_worth_asking_owner() const {
@@ -92,7 +91,6 @@ class DirectConnections {
   DirectPolicy policy_;
   DirectConnection::Parts parts_;
   wire::MatcherStatus& status_;
-  wire::PeerId self_;
   std::array<std::unique_ptr<DirectConnection>, wire::direct_limit> connections_;
   std::array<wire::PeerId, wire::direct_limit> peers_{};  ///< Of those, in one cache line or two.
   DirectPlaces open_ = 0;

@@ -40,6 +40,8 @@ class PairReceiver {
   /// What the rings hold goes with the matcher's messages, and they take no more.
   ~PairReceiver();
 
+  [[nodiscard]] bool is_neighbour(wire::PeerId peer) const { return sender_.is_neighbour(peer); }
+
   // Whatever reads or seals rings returns false if the host has found no memory to finish that. It
   // may then be called again.
 

@@ -16,10 +16,11 @@ class PairRings {
  public:
   PairRings(PairHost& host, Matcher& matcher, wire::MatcherStatus& status, PolledWords& words,
             wire::PeerId self,
-            std::uint32_t messages_before_ring = PairSender::usual_messages_before_ring)
+            std::uint32_t messages_before_ring = PairSender::usual_messages_before_ring,
+            wire::EngineMap engines = {})
       : matcher_(matcher),
         words_(words),
-        sender_(host, self, messages_before_ring),
+        sender_(host, self, messages_before_ring, engines),
         transfers_(host, sender_, words),
         receiver_(host, matcher, status, words, sender_, transfers_) {}
 

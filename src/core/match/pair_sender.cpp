@@ -200,10 +200,11 @@ void PairSender::drop_ring(wire::PeerId peer) {
 }
 
 PairSender::Pair& PairSender::add(wire::PeerId peer) {
-  if (peer.slot.value >= pairs_.size()) pairs_.resize(peer.slot.value + 1);
-  pairs_[peer.slot.value] =
+  const std::size_t place = place_of(peer);
+  if (place >= pairs_.size()) pairs_.resize(place + 1);
+  pairs_[place] =
       reserve::make_unique<Pair>(Pair{.peer = peer, .until_asking = messages_before_ring_});
-  return *pairs_[peer.slot.value];
+  return *pairs_[place];
 }
 
 void PairSender::want(Pair& pair, std::uint64_t capacity, std::uint32_t weight) {

@@ -12,6 +12,7 @@
 
 #include "base/reserve.hpp"
 #include "core/match/pair_offer.hpp"
+#include "wire/engine_map.hpp"
 
 namespace orrery::core {
 
@@ -29,8 +30,9 @@ class PairSender {
     behind,   ///< The same. Earlier messages are with the agent.
   };
 
-  PairSender(PairHost& host, wire::PeerId self, std::uint32_t messages_before_ring)
-      : host_(host), self_(self), messages_before_ring_(messages_before_ring) {}
+  PairSender(PairHost& host, wire::PeerId self, std::uint32_t messages_before_ring,
+             wire::EngineMap engines)
+      : host_(host), self_(self), engines_(engines), messages_before_ring_(messages_before_ring) {}
 
   /// Whether a ring could take such a message at all.
   static bool suits(const wire::SendCommand& command, std::size_t length) {
@@ -38,7 +40,9 @@ class PairSender {
            length <= wire::PairRing::longest_payload;
   }
   /// An endpoint is its own neighbour too.
-  [[nodiscard]] bool is_neighbour(wire::PeerId peer) const { return peer.machine == self_.machine; }
+  [[nodiscard]] bool is_neighbour(wire::PeerId peer) const {
+    return peer.machine == self_.machine || engines_.are_siblings(peer.machine, self_.machine);
+  }
 
   [[nodiscard]] bool is_itself(wire::PeerId peer) const { return peer == self_; }
   /// Whether the peer has had all earlier messages but those in the ring.
@@ -127,7 +131,7 @@ class PairSender {
     return {.protocol = Protocol::eager,
             .request = command.request,
             .peer = command.peer,
-            .incarnation = pairs_[command.peer.slot.value]->incarnation,
+            .incarnation = pairs_[place_of(command.peer)]->incarnation,
             .tag = command.tag,
             .length = command.buffer.length,
             .value = command.immediate};
@@ -142,7 +146,7 @@ class PairSender {
   /// For a peer that has left.
   void forget(wire::PeerId peer) {
     if (const Pair* pair = find(peer); pair != nullptr && !pair->writer)
-      pairs_[peer.slot.value].reset();
+      pairs_[place_of(peer)].reset();
   }
 
  private:
@@ -168,9 +172,12 @@ class PairSender {
     std::optional<wire::PairWriter> writer;
   };
 
+  [[nodiscard]] std::size_t place_of(wire::PeerId neighbour) const {
+    return neighbour.slot.value * engines_.per_machine() + engines_.index_of(neighbour.machine);
+  }
   [[nodiscard]] Pair* find(wire::PeerId peer) const {
-    const bool is_listed = peer.machine == self_.machine && peer.slot.value < pairs_.size();
-    return is_listed ? pairs_[peer.slot.value].get() : nullptr;
+    const bool is_listed = is_neighbour(peer) && place_of(peer) < pairs_.size();
+    return is_listed ? pairs_[place_of(peer)].get() : nullptr;
   }
   Pair& pair_with(wire::PeerId peer) {
     Pair* pair = find(peer);
@@ -202,8 +209,9 @@ class PairSender {
 
   PairHost& host_;
   wire::PeerId self_;
+  wire::EngineMap engines_;
   std::uint32_t messages_before_ring_;
-  reserve::Vector<reserve::Unique<Pair>> pairs_;  ///< By slot.
+  reserve::Vector<reserve::Unique<Pair>> pairs_;  ///< By `place_of`.
 };
 
 }  // namespace orrery::core

@@ -98,6 +98,11 @@ class Directory {
   wire::PeerId resting_place_of(wire::PeerId tenant);
 
   [[nodiscard]] std::size_t job_size() const { return table_->machines.size(); }
+  [[nodiscard]] wire::EngineMap engines() const { return table_->engines; }
+  /// Whether that is another engine of this agent.
+  [[nodiscard]] bool is_sibling(wire::MachineId id) const {
+    return engines().are_siblings(id, self_);
+  }
   [[nodiscard]] bool is_large_job() const { return job_size() > few_machines; }
   [[nodiscard]] bool in_job(wire::MachineId id) const { return id.value < job_size(); }
   [[nodiscard]] std::uint16_t ranks_on(wire::MachineId id) const {

@@ -5,6 +5,7 @@ namespace {
 
 /// An eighth of the cap is split into at least this many reserves. The rest is first come.
 constexpr std::uint64_t fewest_reserves = 8;
+constexpr std::uint64_t largest_block = 256;
 /// No count of a matcher ever rises by this much.
 constexpr std::uint64_t never = std::uint64_t{1} << 62;
 
@@ -35,8 +36,9 @@ std::uint64_t in_use(std::uint64_t charged, std::uint64_t returned, std::uint64_
 Admission::Admission(const EnginePart& common, Backpressure& backpressure)
     : EnginePart(common),
       backpressure_(backpressure),
-      reserve_(std::max<std::uint64_t>(
-          1, environment_.settings.envelope_limit / 8 / reserve_count(directory_))) {}
+      reserve_(std::max<std::uint64_t>(1, environment_.settings.envelope_limit / 8 /
+                                              reserve_count(directory_) /
+                                              directory_.engines().per_machine())) {}
 
 wire::Nack Admission::decline(Endpoint& endpoint, const Machine& machine) {
   ++environment_.statistics.declined_messages;
@@ -88,7 +90,8 @@ void Admission::tick() {
 /// At most half of each budget is set aside.
 std::uint64_t Admission::share_for_rings() const {
   const Settings& settings = environment_.settings;
-  const std::uint64_t envelopes = settings.envelope_limit / reserve_count(directory_);
+  const std::uint64_t envelopes =
+      settings.envelope_limit / reserve_count(directory_) / directory_.engines().per_machine();
   return std::min(settings.unexpected_bytes, envelopes * wire::PairRing::cell_bytes) / 4;
 }
 
@@ -107,6 +110,7 @@ bool Admission::is_tight(const Endpoint& endpoint) const {
 void Admission::set_ring_capacity(Endpoint& endpoint, std::uint64_t capacity) {
   ring_capacity_ += capacity - std::exchange(endpoint.credit.ring_capacity, capacity);
   if (capacity == 0) endpoint.credit.needs_rings_back = false;
+  if (has_siblings_) update_block();
 }
 
 bool Admission::finds_bytes(Endpoint& endpoint, std::uint64_t length) {
@@ -116,13 +120,26 @@ bool Admission::finds_bytes(Endpoint& endpoint, std::uint64_t length) {
   return false;
 }
 
-std::uint64_t Admission::room_beside_rings(const Endpoint& endpoint, std::uint64_t capacity) const {
-  const std::uint64_t limit = environment_.settings.envelope_limit;
-  const std::uint64_t total = environment_.statistics.waiting_envelopes;
+std::uint64_t Admission::taken_with(std::uint64_t capacity) const {
   const std::uint64_t reserves =
       std::min<std::uint64_t>(endpoints_.seats().size(), 2 * reserve_count(directory_));
-  const std::uint64_t taken = total - in_ranks_reserves_ - in_other_reserves_ + reserves * reserve_;
-  const std::uint64_t shared = limit - std::min(limit, taken + envelopes_for_rings(capacity));
+  return environment_.statistics.waiting_envelopes - in_ranks_reserves_ - in_other_reserves_ +
+         reserves * reserve_ + envelopes_for_rings(capacity);
+}
+
+void Admission::update_block() {
+  const std::uint64_t block = std::clamp<std::uint64_t>(reserve_ / 8, 1, largest_block);
+  const std::uint64_t taken = taken_with(ring_capacity_);
+  if (taken <= of_this_engine_ && of_this_engine_ - taken < 2 * block - 1) return;
+  const std::uint64_t before = std::exchange(of_this_engine_, taken + block - 1);
+  of_all_engines_ += of_this_engine_ - before;
+}
+
+std::uint64_t Admission::room_beside_rings(const Endpoint& endpoint, std::uint64_t capacity) const {
+  const std::uint64_t cap = environment_.settings.envelope_limit;
+  const std::uint64_t limit = cap - std::min(cap, of_all_engines_ - of_this_engine_);
+  const std::uint64_t total = environment_.statistics.waiting_envelopes;
+  const std::uint64_t shared = limit - std::min(limit, taken_with(capacity));
   const std::uint64_t own = reserve_ - std::min(reserve_, endpoint.credit.envelopes);
   // An endpoint that came after the shared part was full has had nothing set aside for it.
   const std::uint64_t owed_to_ranks =
@@ -142,6 +159,7 @@ void Admission::set_envelopes(Endpoint& endpoint, std::uint64_t count) {
   environment_.statistics.waiting_envelopes += count - before;
   (directory_.is_rank(endpoint.id) ? in_ranks_reserves_ : in_other_reserves_) +=
       std::min(count, reserve_) - std::min(before, reserve_);
+  if (has_siblings_) update_block();
 }
 
 void Admission::invite_if_ample(Endpoint& endpoint) {

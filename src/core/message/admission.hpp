@@ -104,6 +104,10 @@ class Admission : EnginePart {
   bool finds_room(Endpoint& endpoint);
   bool finds_bytes(Endpoint& endpoint, std::uint64_t length);
   void set_envelopes(Endpoint& endpoint, std::uint64_t count);
+  /// What is kept here or set aside for reserves, and for rings of that capacity.
+  [[nodiscard]] std::uint64_t taken_with(std::uint64_t capacity) const;
+  /// Tells the agent's other engines, in blocks, so that they seldom have to fetch the count.
+  void update_block();
   void invite_if_ample(Endpoint& endpoint);
   void ask_for_credit(Endpoint& endpoint);
 
@@ -112,6 +116,9 @@ class Admission : EnginePart {
   std::uint64_t in_ranks_reserves_ = 0;
   std::uint64_t in_other_reserves_ = 0;
   std::uint64_t ring_capacity_ = 0;  ///< Of all endpoints.
+  const bool has_siblings_ = directory_.engines().further > 0;
+  SharedCount& of_all_engines_ = environment_.host.budgets().envelopes;
+  std::uint64_t of_this_engine_ = 0;
   Instant all_refreshed_at_;
 };
 

@@ -27,12 +27,15 @@ std::uint64_t notices_read_by(const Endpoint& receiver) {
 bool PairBroker::execute(Endpoint& endpoint, const wire::PairCommand& command, bool is_held) {
   switch (command.request) {
     case wire::PairRequest::ring:
-      if (is_held || !grant(endpoint, command)) {
+      if (is_held || !ask(endpoint, command)) {
         const wire::PairNotice refusal{.event = PairEvent::refused, .peer = command.peer};
         endpoints_.notify(endpoint, refusal, {}, false);
       }
       return true;
-    case wire::PairRequest::wake: wake({endpoint.id.slot, command.peer.slot}); return true;
+    case wire::PairRequest::wake:
+      directory_.is_sibling(command.peer.machine) ? outlets_.wake(endpoint, command.peer)
+                                                  : wake({endpoint.id, command.peer.slot});
+      return true;
     case wire::PairRequest::closed: close(endpoint, command); return true;
     case wire::PairRequest::copied: end_transfer(endpoint, command); return true;
   }
@@ -40,7 +43,7 @@ bool PairBroker::execute(Endpoint& endpoint, const wire::PairCommand& command, b
 }
 
 void PairBroker::note_send(const Endpoint& sender, wire::Slot receiver) {
-  const Ends ends{sender.id.slot, receiver};
+  const Ends ends{sender.id, receiver};
   Ring* ring = find(ends);
   if (ring == nullptr) return;
   ++ring->sends;
@@ -57,21 +60,21 @@ bool PairBroker::begin_transfer(Endpoint& receiver, const wire::FetchCommand& fe
   if (length > longest_usual_transfer &&
       (receiver.unfinished > 1 || environment_.host.has_spare_cores()))
     return false;
-  const Ring* ring = find({source.slot, receiver.id.slot});
+  const Ring* ring = find({source, receiver.id.slot});
   if (ring == nullptr || ring->is_revoked || ring->is_unused || ring->capacity < shortest_transfer)
     return false;
-  Endpoint* sender = endpoint_of(source.slot, ring->sender);
+  Endpoint* sender = local_sender(source, ring->sender);
   const auto send = sender_.waiting_send(directory_.self(), fetch.ticket.sequence);
-  if (sender == nullptr || !send || !may_talk(*sender, receiver) ||
-      !environment_.host.should_push(ring->sender, send->second))
+  if (sender == nullptr || !send || !may_talk(source, ring->sender, receiver) ||
+      !environment_.host.should_push(*sender->session, send->second))
     return false;
   const auto notice = [length, serial = ++last_serial_](PairEvent event, wire::RequestId request,
                                                         wire::Extent buffer) {
     return wire::PairNotice{
         .event = event, .number = serial, .buffer = buffer.part(0, length), .request = request};
   };
-  tell(receiver, source.slot, notice(PairEvent::pull, fetch.request, fetch.buffer));
-  tell(*sender, receiver.id.slot, notice(PairEvent::push, send->first, send->second));
+  tell(receiver, source, notice(PairEvent::pull, fetch.request, fetch.buffer));
+  tell(*sender, receiver.id, notice(PairEvent::push, send->first, send->second));
   return true;
 }
 
@@ -82,61 +85,92 @@ void PairBroker::end_transfer(Endpoint& receiver, const wire::PairCommand& comma
       !puller_.take_over(record.index, command.peer, command.bytes))
     return;
   if (Endpoint* sender = endpoints_.in(command.peer.slot))
-    tell(*sender, receiver.id.slot, {.event = PairEvent::halt, .number = command.number});
+    tell(*sender, receiver.id, {.event = PairEvent::halt, .number = command.number});
+}
+
+bool PairBroker::receive(const Machine& machine, const wire::PairFrame& frame) {
+  using wire::PairStep;
+  if (frame.step > PairStep::closed || !directory_.is_sibling(machine.id)) return false;
+  const Ends ends{{machine.id, frame.sender}, frame.receiver};
+  if (frame.step >= PairStep::granted) {
+    outlets_.receive(machine, frame);
+  } else if (frame.step == PairStep::wake) {
+    wake(ends);
+  } else if (frame.step == PairStep::admit) {
+    const Ring* ring = find(ends);
+    if (ring != nullptr && ring->sender == frame.of_sender) admit(ends, *ring, frame.number);
+  } else if (!grant(ends, frame.of_sender, frame.capacity, 0)) {
+    tell_sender(ends, frame.of_sender, {.event = PairEvent::refused});
+  }
+  return true;
+}
+
+void PairBroker::note_link_lost(const Machine& machine) {
+  if (!directory_.is_sibling(machine.id)) return;
+  outlets_.note_link_lost(machine);
+  for (auto& [ends, ring] : rings_) ring.is_unused |= ends.sender.machine == machine.id;
 }
 
 void PairBroker::flush() {
   std::erase_if(to_admit_, [&](Ends ends) {
     Ring* ring = find(ends);
     if (ring == nullptr) return true;
-    Endpoint& receiver = *endpoints_.in(ends.receiver);
-    if (!sender_.is_clear(receiver.id)) return false;
+    if (!sender_.is_clear({ends.sender.machine, ends.receiver})) return false;
     ring->is_listed = false;
-    Endpoint* sender = endpoint_of(ends.sender, ring->sender);
-    if (sender != nullptr && may_talk(*sender, receiver) &&
-        receiver.matcher.pair_notices - notices_read_by(receiver) < unread_notice_limit) {
-      tell(receiver, ends.sender, {.event = PairEvent::admitted, .number = ring->sends});
-    }
+    admit(ends, *ring, ring->sends);
     return true;
   });
 }
 
+void PairBroker::admit(Ends ends, const Ring& ring, std::uint64_t sends) {
+  Endpoint& receiver = *endpoints_.in(ends.receiver);
+  if (may_talk(ends.sender, ring.sender, receiver) &&
+      receiver.matcher.pair_notices - notices_read_by(receiver) < unread_notice_limit) {
+    tell(receiver, ends.sender, {.event = PairEvent::admitted, .number = sends});
+  }
+}
+
 void PairBroker::tick() {
+  outlets_.tick();
   for (auto entry = rings_.begin(); entry != rings_.end();) {
     auto& [ends, ring] = *entry;
-    Endpoint* sender = endpoint_of(ends.sender, ring.sender);
     Endpoint* receiver = endpoint_of(ends.receiver, ring.receiver);
     if (receiver == nullptr) {
-      if (sender != nullptr) tell(*sender, ends.receiver, {.event = PairEvent::closed});
+      tell_sender(ends, ring.sender, {.event = PairEvent::closed});
       entry = rings_.erase(entry);
       continue;
     }
-    const bool is_unwanted = sender == nullptr || ring.is_unused || admission_.is_tight(*receiver);
+    const bool is_unwanted =
+        is_gone(ends.sender, ring.sender) || ring.is_unused || admission_.is_tight(*receiver);
     if (is_unwanted && !std::exchange(ring.is_revoked, true))
       tell(*receiver, ends.sender, {.event = PairEvent::revoked});
     ++entry;
   }
 }
 
-bool PairBroker::grant(Endpoint& sender, const wire::PairCommand& command) {
+bool PairBroker::ask(Endpoint& sender, const wire::PairCommand& command) {
   // A trace pairs a send with its receive by their place in the agent's stream. A protocol that the
   // user has set is also the agent's to carry out.
   if (environment_.tracer.recording() || environment_.settings.protocol != Protocol::automatic)
     return false;
-  Endpoint* receiver = endpoints_.in(command.peer.slot);
-  if (receiver == nullptr || receiver->id != command.peer || !receiver->session ||
-      !may_talk(sender, *receiver)) {
+  if (directory_.is_sibling(command.peer.machine)) return outlets_.ask(sender, command);
+  return command.peer.machine == sender.id.machine &&
+         grant({sender.id, command.peer.slot}, directory_.find(sender.id)->incarnation,
+               command.bytes, command.number);
+}
+
+bool PairBroker::grant(Ends ends, Incarnation sender, std::uint64_t wanted, std::uint64_t sends) {
+  Endpoint* receiver = endpoints_.in(ends.receiver);
+  if (receiver == nullptr || !receiver->session || !may_talk(ends.sender, sender, *receiver))
     return false;
-  }
-  const Ends ends{sender.id.slot, command.peer.slot};
   Ring* earlier = find(ends);
   if (earlier != nullptr) {
     // It goes at the next tick, so a sender that keeps asking costs the receiver little.
-    earlier->is_unused |= earlier->sender != sender.session || command.bytes <= earlier->capacity;
+    earlier->is_unused |= earlier->sender != sender || wanted <= earlier->capacity;
     if (earlier->is_unused || earlier->is_revoked) return false;
   }
   const std::uint64_t present = earlier != nullptr ? earlier->capacity : 0;
-  const std::uint64_t capacity = capacity_for(*receiver, present, command.bytes);
+  const std::uint64_t capacity = capacity_for(*receiver, present, wanted);
   if (capacity == present) {
     if (notices_read_by(*receiver) == receiver->matcher.pair_notices)
       tell(*receiver, ends.sender,
@@ -145,22 +179,27 @@ bool PairBroker::grant(Endpoint& sender, const wire::PairCommand& command) {
   }
 
   wire::PairNotice notice{.event = PairEvent::opened,
+                          .peer = ends.sender,
                           .capacity = static_cast<std::uint32_t>(capacity),
                           .number = ++last_serial_,
-                          .incarnation = directory_.find(sender.id)->incarnation};
-  if (!environment_.host.share_ring(*sender.session, *receiver->session, notice)) return false;
+                          .incarnation = sender};
+  const Endpoint* local = local_sender(ends.sender, sender);
+  Host& host = environment_.host;
+  if (local != nullptr ? !host.share_ring(*local->session, *receiver->session, notice)
+                       : !host.share_ring_end(*receiver->session, notice))
+    return false;
   admission_.set_ring_capacity(*receiver, receiver->credit.ring_capacity - present + capacity);
-  if (earlier == nullptr || !earlier->is_listed) to_admit_.push_back(ends);
-  rings_[ends] = {.sender = *sender.session,
+  if (local != nullptr && (earlier == nullptr || !earlier->is_listed)) to_admit_.push_back(ends);
+  rings_[ends] = {.sender = sender,
                   .receiver = *receiver->session,
                   .serial = notice.number,
                   .capacity = capacity,
-                  .sends = command.number,
+                  .sends = sends,
                   .is_listed = true};
   tell(*receiver, ends.sender, notice);
   notice.event = PairEvent::granted;
   notice.incarnation = directory_.find(receiver->id)->incarnation;
-  tell(sender, ends.receiver, notice);
+  tell_sender(ends, sender, notice);
   return true;
 }
 
@@ -177,19 +216,19 @@ void PairBroker::wake(Ends ends) {
 }
 
 void PairBroker::close(Endpoint& receiver, const wire::PairCommand& command) {
-  const Ends ends{command.peer.slot, receiver.id.slot};
+  const Ends ends{command.peer, receiver.id.slot};
   const Ring* ring = find(ends);
   if (ring == nullptr || ring->serial != command.number) return;
   admission_.set_ring_capacity(receiver, receiver.credit.ring_capacity - ring->capacity);
   admission_.review(receiver);
-  if (Endpoint* sender = endpoint_of(ends.sender, ring->sender))
-    tell(*sender, ends.receiver, {.event = PairEvent::closed});
+  tell_sender(ends, ring->sender, {.event = PairEvent::closed});
   rings_.erase(ends);
 }
 
 /// The first rings of all ranks take a quarter of the limit.
 std::uint64_t PairBroker::first_capacity() const {
-  return std::clamp<std::uint64_t>(std::bit_floor(capacity_limit() / 4 / endpoints_.count()),
+  return std::clamp<std::uint64_t>(std::bit_floor(capacity_limit() / 4 / endpoints_.count() /
+                                                  directory_.engines().per_machine()),
                                    PairRing::smallest, largest_first_ring);
 }
 
@@ -210,14 +249,25 @@ std::uint64_t PairBroker::capacity_for(Endpoint& receiver, std::uint64_t present
   return present;
 }
 
-/// An endpoint in a slot that has been used before goes by another name, and gets no rings.
-bool PairBroker::may_talk(Endpoint& sender, Endpoint& receiver) {
-  const auto may_address = [&](Endpoint& one, const Endpoint& other) {
-    return endpoints_.seat_of(other).member.state == wire::MemberState::present &&
-           endpoints_.obstacle(one, other.id) == Cause::none &&
-           directory_.name_of(other.id) == other.id;
-  };
-  return receiver.receiving && may_address(sender, receiver) && may_address(receiver, sender);
+bool PairBroker::may_talk(wire::PeerId sender, Incarnation start, Endpoint& receiver) {
+  if (!receiver.receiving || is_gone(sender, start) || !outlets_.may_pair(receiver, sender))
+    return false;
+  Endpoint* local = local_sender(sender, start);
+  return local == nullptr || outlets_.may_pair(*local, receiver.id);
+}
+
+Endpoint* PairBroker::local_sender(wire::PeerId sender, Incarnation start) {
+  Endpoint* endpoint = endpoints_.in(sender.slot);
+  const bool is_there = endpoint != nullptr && endpoint->id == sender && endpoint->session &&
+                        directory_.find(sender)->incarnation == start;
+  return is_there ? endpoint : nullptr;
+}
+
+bool PairBroker::is_gone(wire::PeerId sender, Incarnation start) {
+  if (!directory_.is_sibling(sender.machine)) return local_sender(sender, start) == nullptr;
+  const Member* member = directory_.find(sender);
+  return member == nullptr || member->incarnation != start ||
+         member->state != wire::MemberState::present;
 }
 
 Endpoint* PairBroker::endpoint_of(wire::Slot slot, SessionId session) {
@@ -232,11 +282,27 @@ PairBroker::Ring* PairBroker::find(Ends ends) {
   return exists ? &found->second : nullptr;
 }
 
-void PairBroker::tell(Endpoint& endpoint, wire::Slot peer, wire::PairNotice notice) {
-  notice.peer = {endpoint.id.machine, peer};
+void PairBroker::tell(Endpoint& endpoint, wire::PeerId peer, wire::PairNotice notice) {
+  notice.peer = peer;
   notice.stamp = Stamp(environment_.host_now()).units();
   if (!notice.is_for_sender()) ++endpoint.matcher.pair_notices;
   endpoints_.notify(endpoint, notice, {}, notice.event == PairEvent::woken);
+}
+
+void PairBroker::tell_sender(Ends ends, Incarnation sender, const wire::PairNotice& notice) {
+  if (Endpoint* local = local_sender(ends.sender, sender))
+    return tell(*local, {ends.sender.machine, ends.receiver}, notice);
+  if (!directory_.is_sibling(ends.sender.machine)) return;
+  const wire::PairStep step = notice.event == PairEvent::granted   ? wire::PairStep::granted
+                              : notice.event == PairEvent::refused ? wire::PairStep::refused
+                                                                   : wire::PairStep::closed;
+  links_.reply(directory_[ends.sender.machine], wire::PairFrame{.step = step,
+                                                                .sender = ends.sender.slot,
+                                                                .receiver = ends.receiver,
+                                                                .number = notice.number,
+                                                                .capacity = notice.capacity,
+                                                                .of_sender = sender,
+                                                                .of_receiver = notice.incarnation});
 }
 
 }  // namespace orrery::core

@@ -12,12 +12,14 @@
 //    |  ^ |                    ^
 //    +--+ +--------------------+
 //   larger
+//
+// A ring belongs to its receiver's engine. If the sender has another, PairOutlets speaks for it.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
 #include "core/message/admission.hpp"
-#include "core/message/sender.hpp"
+#include "core/message/pair_outlets.hpp"
 #include "core/transfer/puller.hpp"
 #include "wire/pair_protocol.hpp"
 
@@ -33,8 +35,11 @@ class PairBroker : EnginePart {
 
   /// False if the command is malformed. `is_held` if operations with that peer have yet to start.
   bool execute(Endpoint& endpoint, const wire::PairCommand& command, bool is_held);
-  /// For each SendCommand to an endpoint of this machine.
+  /// For each SendCommand to an endpoint of this engine.
   void note_send(const Endpoint& sender, wire::Slot receiver);
+  bool receive(const Machine& machine, const wire::PairFrame& frame);
+  void note_link_lost(const Machine& machine);
+  PairOutlets& outlets() { return outlets_; }
   /// For a fetch that is about to start. True if the two ranks have been told to copy it.
   bool begin_transfer(Endpoint& receiver, const wire::FetchCommand& fetch);
   void flush();
@@ -42,12 +47,12 @@ class PairBroker : EnginePart {
 
  private:
   struct Ends {
-    wire::Slot sender;
+    wire::PeerId sender;
     wire::Slot receiver;
     friend auto operator<=>(Ends, Ends) = default;
   };
   struct Ring {
-    SessionId sender;
+    Incarnation sender;
     SessionId receiver;
     std::uint64_t serial = 0;
     std::uint64_t capacity = 0;
@@ -58,7 +63,10 @@ class PairBroker : EnginePart {
     bool is_revoked = false;
   };
 
-  bool grant(Endpoint& sender, const wire::PairCommand& command);
+  bool ask(Endpoint& sender, const wire::PairCommand& command);
+  /// `sends` is the sender's count, if it has this engine.
+  bool grant(Ends ends, Incarnation sender, std::uint64_t wanted, std::uint64_t sends);
+  void admit(Ends ends, const Ring& ring, std::uint64_t sends);
   void wake(Ends ends);
   void end_transfer(Endpoint& receiver, const wire::PairCommand& command);
   void close(Endpoint& receiver, const wire::PairCommand& command);
@@ -68,19 +76,26 @@ class PairBroker : EnginePart {
   [[nodiscard]] std::uint64_t first_capacity() const;
   /// The capacity that a ring of `present` may have from now on.
   std::uint64_t capacity_for(Endpoint& receiver, std::uint64_t present, std::uint64_t wanted);
-  bool may_talk(Endpoint& sender, Endpoint& receiver);
+  bool may_talk(wire::PeerId sender, Incarnation start, Endpoint& receiver);
+  /// Null unless that start is attached to this engine.
+  Endpoint* local_sender(wire::PeerId sender, Incarnation start);
+  bool is_gone(wire::PeerId sender, Incarnation start);
   /// Null unless that session is still in the slot.
   Endpoint* endpoint_of(wire::Slot slot, SessionId session);
   /// Null unless the ring's receiver is still there.
   Ring* find(Ends ends);
-  void tell(Endpoint& endpoint, wire::Slot peer, wire::PairNotice notice);
+  void tell(Endpoint& endpoint, wire::PeerId peer, wire::PairNotice notice);
+  void tell_sender(Ends ends, Incarnation sender, const wire::PairNotice& notice);
 
   Admission& admission_;
   Sender& sender_;
   Puller& puller_;
   absl::btree_map<Ends, Ring> rings_;
   std::vector<Ends> to_admit_;
-  std::uint64_t last_serial_ = 0;
+  PairOutlets outlets_{*this, sender_};
+  /// No two engines of an agent use the same.
+  std::uint64_t last_serial_ = std::uint64_t{directory_.engines().index_of(directory_.self().id)}
+                               << 48;
 };
 
 }  // namespace orrery::core

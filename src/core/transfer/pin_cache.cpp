@@ -7,7 +7,7 @@ namespace orrery::core {
 Pins PinCache::pin(SliceJob& job, Access rights) {
   Pins pins;
   // While a region waits for room, pins that overlap in time would keep their chunks for ever.
-  job.registered = make_room(0, reserved_bytes_);
+  job.registered = make_room(0, budgets_.reserved_bytes);
   for (std::uint64_t done = 0; job.registered && done < job.memory.length;) {
     const std::uint64_t address = job.memory.address + done;
     if (const auto chunk = pin_chunk({job.session.value, address / chunk_bytes}, rights)) {
@@ -36,12 +36,16 @@ std::optional<PoolIndex> PinCache::pin_chunk(ChunkName name, Access rights) {
     chunk.is_cached = false;
     if (chunk.pins == 0) drop_idle(index);
   }
-  if (!make_room(chunk_bytes, reserved_bytes_)) return std::nullopt;
+  if (!make_room(chunk_bytes * engines_, budgets_.reserved_bytes) || !take(chunk_bytes))
+    return std::nullopt;
   // A chunk that takes messages may well send some too.
   const auto key = environment_.network.register_memory(
       {name.first}, {name.second * chunk_bytes, chunk_bytes}, MemoryUse::slices,
       rights == Access::read ? Access::read : Access::read_write);
-  if (!key) return std::nullopt;
+  if (!key) {
+    budgets_.pinned_bytes -= chunk_bytes;
+    return std::nullopt;
+  }
   const PoolIndex index = chunks_.add({name, *key, 1});
   by_name_.emplace(name, index);
   ++environment_.statistics.registrations;
@@ -56,7 +60,7 @@ void PinCache::unpin(const Pins& pins) {
     idle_.append(chunk);
     if (!chunks_[chunk].is_cached) drop_idle(chunk);
     // A region that waits for room must get it before the next slice does.
-    if (reserved_bytes_ > claimed_bytes_) make_room(0, reserved_bytes_);
+    if (budgets_.reserved_bytes > budgets_.claimed_bytes) make_room(0, budgets_.reserved_bytes);
   }
 }
 
@@ -69,28 +73,29 @@ void PinCache::forget(SessionId session) {
 }
 
 bool PinCache::reserve(std::uint64_t bytes) {
-  if (bytes > environment_.settings.pinned_bytes - reserved_bytes_) return false;
-  reserved_bytes_ += bytes;
-  return true;
+  return budgets_.reserved_bytes.try_add(bytes, environment_.settings.pinned_bytes);
 }
 
 bool PinCache::try_claim(std::uint64_t bytes) {
-  if (!make_room(bytes, claimed_bytes_)) return false;
-  claimed_bytes_ += bytes;
+  if (!make_room(bytes, budgets_.claimed_bytes) || !take(bytes)) return false;
+  budgets_.claimed_bytes += bytes;
   ++environment_.statistics.registrations;
   update_statistics();
   return true;
 }
 
 void PinCache::give_back(std::uint64_t bytes, bool claimed) {
-  ORRERY_INVARIANT(bytes <= reserved_bytes_ && (!claimed || bytes <= claimed_bytes_));
-  reserved_bytes_ -= bytes;
-  if (claimed) claimed_bytes_ -= bytes;
+  ORRERY_INVARIANT(bytes <= budgets_.reserved_bytes &&
+                   (!claimed || bytes <= budgets_.claimed_bytes));
+  budgets_.reserved_bytes -= bytes;
+  if (claimed) budgets_.claimed_bytes -= bytes;
+  if (claimed) budgets_.pinned_bytes -= bytes;
   update_statistics();
 }
 
 bool PinCache::make_room(std::uint64_t bytes, std::uint64_t for_regions) {
-  while (for_regions + chunks_.size() * chunk_bytes + bytes > environment_.settings.pinned_bytes) {
+  while (for_regions + chunks_.size() * chunk_bytes * engines_ + bytes >
+         environment_.settings.pinned_bytes) {
     const PoolIndex oldest = idle_.oldest();
     if (oldest == no_index) return false;
     drop_idle(oldest);
@@ -99,20 +104,27 @@ bool PinCache::make_room(std::uint64_t bytes, std::uint64_t for_regions) {
   return true;
 }
 
+/// After `make_room` it fails only while another engine has more than its part.
+bool PinCache::take(std::uint64_t bytes) {
+  return budgets_.pinned_bytes.try_add(bytes, environment_.settings.pinned_bytes);
+}
+
 void PinCache::drop_idle(PoolIndex chunk) {
   ORRERY_INVARIANT(chunks_[chunk].pins == 0);
   environment_.network.deregister_memory(chunks_[chunk].key);
   idle_.remove(chunk);
   if (chunks_[chunk].is_cached) by_name_.erase(chunks_[chunk].name);
   chunks_.remove(chunk);
+  budgets_.pinned_bytes -= chunk_bytes;
   update_statistics();
 }
 
 void PinCache::update_statistics() {
   Statistics& statistics = environment_.statistics;
-  statistics.pinned_bytes = claimed_bytes_ + chunks_.size() * chunk_bytes;
+  statistics.pinned_bytes = budgets_.pinned_bytes;
   ORRERY_INVARIANT(statistics.pinned_bytes <= environment_.settings.pinned_bytes);
-  statistics.pinned_peak_bytes = std::max(statistics.pinned_peak_bytes, statistics.pinned_bytes);
+  budgets_.pinned_peak_bytes.raise_to(statistics.pinned_bytes);
+  statistics.pinned_peak_bytes = budgets_.pinned_peak_bytes;
 }
 
 }  // namespace orrery::core

@@ -20,11 +20,15 @@ struct Pins {
 /// A transfer registers only the chunks under the slices in flight. They stay registered
 /// afterwards, until the budget is needed for something else, or the network finds their key
 /// unusable. Such a chunk is registered anew, and the old key goes with its last slice.
+///
+/// Regions may take all of the budget, whichever engine has them. The caches of an agent's engines
+/// get equal parts of the rest.
 class PinCache {
  public:
   static constexpr std::uint64_t chunk_bytes = mebibyte;
 
-  explicit PinCache(Environment& environment) : environment_(environment) {}
+  explicit PinCache(Environment& environment, std::size_t engines = 1)
+      : environment_(environment), engines_(engines) {}
 
   /// Registers the slice's memory, and gives the job its keys. If the budget or the network
   /// refuses, it marks the job as one to be copied instead, and pins nothing. It never waits.
@@ -41,6 +45,10 @@ class PinCache {
   bool reserve(std::uint64_t bytes);
   bool try_claim(std::uint64_t bytes);
   void give_back(std::uint64_t bytes, bool claimed);
+  /// Makes room for the regions of other engines.
+  void tick() {
+    if (engines_ > 1) make_room(0, budgets_.reserved_bytes);
+  }
 
  private:
   using ChunkName = std::pair<std::uint32_t, std::uint64_t>;
@@ -53,15 +61,16 @@ class PinCache {
 
   std::optional<PoolIndex> pin_chunk(ChunkName name, Access rights);
   bool make_room(std::uint64_t bytes, std::uint64_t for_regions);
+  bool take(std::uint64_t bytes);
   void drop_idle(PoolIndex chunk);
   void update_statistics();
 
   Environment& environment_;
+  const std::size_t engines_;
+  Budgets& budgets_ = environment_.host.budgets();
   Pool<Chunk> chunks_;
   absl::flat_hash_map<ChunkName, PoolIndex> by_name_;
   IndexList idle_;  ///< The chunks without pins, least recently used first.
-  std::uint64_t reserved_bytes_ = 0;
-  std::uint64_t claimed_bytes_ = 0;
 };
 
 }  // namespace orrery::core

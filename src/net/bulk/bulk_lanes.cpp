@@ -19,10 +19,11 @@ constexpr Duration idle_time = 500ms;
 
 }  // namespace
 
-BulkLanes::BulkLanes(ipc::Cores& cores, wire::MachineId self, bool checked)
+BulkLanes::BulkLanes(ipc::Cores& cores, wire::MachineId self, bool checked, wire::EngineMap engines)
     : cores_(cores),
       self_(self),
       checked_(checked),
+      engines_(engines),
       workers_(cores, board_, std::bind_front(&BulkLanes::take_turn, this)) {
   make_lanes_as<SendingLane, ReceivingLane>();
   std::generate_n(std::back_inserter(spare_doorbells_), least_lanes, os::make_doorbell);
@@ -227,7 +228,7 @@ std::vector<wire::MachineId> BulkLanes::users_of_lanes() const {
 }
 
 Summing BulkLanes::summing_for(wire::MachineId machine) {
-  return {checked_, breaks_[machine].only_copies_until};
+  return {checked_ && !engines_.are_siblings(machine, self_), breaks_[machine].only_copies_until};
 }
 
 void BulkLanes::add(const std::shared_ptr<Lane>& lane) {

@@ -9,6 +9,7 @@
 #include "net/bulk/offloads.hpp"
 #include "net/tcp/tcp_lanes.hpp"
 #include "os/send_progress.hpp"
+#include "wire/engine_map.hpp"
 
 namespace orrery::net {
 
@@ -17,8 +18,9 @@ class BulkLanes {
   /// From one machine at a time. Any more are closed.
   static constexpr std::size_t incoming_limit = 16;
 
-  /// `checked` says whether all lanes to and from other machines carry checksums.
-  BulkLanes(ipc::Cores& cores, wire::MachineId self, bool checked);
+  /// `checked` says whether all lanes to and from other machines carry checksums. Those between
+  /// the engines of one agent cross no network, and have none.
+  BulkLanes(ipc::Cores& cores, wire::MachineId self, bool checked, wire::EngineMap engines = {});
   ~BulkLanes();
 
   LaneBoard& board() { return board_; }
@@ -98,6 +100,7 @@ class BulkLanes {
   const ipc::Cores& cores_;
   const wire::MachineId self_;
   const bool checked_;
+  const wire::EngineMap engines_;
   template <typename End, typename... Rest>
   using Make =
       std::function<std::shared_ptr<End>(LaneBoard&, wire::MachineId, std::uint64_t, Rest...)>;

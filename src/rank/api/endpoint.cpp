@@ -184,11 +184,13 @@ bool Job::restarted() const {
 }
 
 int Job::machine_count() const {
-  return static_cast<int>(session_->job().machines.size());
+  return static_cast<int>(session_->job().machine_count());
 }
 
 int Job::machine_of(Rank rank) const {
-  return session_->world().has(rank) ? session_->job().ranks[rank.value].machine.value : -1;
+  const wire::JobTable& job = session_->job();
+  return session_->world().has(rank) ? job.engines.machine_of(job.ranks[rank.value].machine).value
+                                     : -1;
 }
 
 }  // namespace orrery

@@ -393,7 +393,7 @@ void GroupState::consult_log() {
 bool GroupState::find_topology() {
   if (!has_grown()) return false;
   const std::vector<Whereabouts> members = whereabouts_of_members();
-  collective::Topology topology(machines_of(members), self().value);
+  collective::Topology topology(machines_of(members, session_->job()), self().value);
   const wire::Fingerprint fingerprint{fingerprint_of(members) >> wire::round_bits};
   places_to_retire_.resize(queue_ ? 2 : 1);
   Session::Lock held = session_->lock();

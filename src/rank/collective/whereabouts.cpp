@@ -21,11 +21,17 @@ Whereabouts whereabouts_of(const Members& members, std::uint64_t job, Rank rank)
   return {job, members.table.peer_of(rank)};
 }
 
-std::vector<int> machines_of(std::span<const Whereabouts> members) {
+std::vector<int> machines_of(std::span<const Whereabouts> members, const wire::JobTable& own_job) {
+  // All members must agree, and none knows how another job's machines are divided.
+  const bool is_of_one_job = std::ranges::all_of(members, [&](const Whereabouts& member) {
+    return member.job == own_job.machines.front().job;
+  });
+  const wire::EngineMap engines = is_of_one_job ? own_job.engines : wire::EngineMap{};
   std::vector<int> machines;
   std::map<std::pair<std::uint64_t, wire::MachineId>, int> names;
   for (const auto& [job, place, tenure, seated_at] : members)
-    machines.push_back(names.try_emplace({job, place.machine}, names.size()).first->second);
+    machines.push_back(
+        names.try_emplace({job, engines.machine_of(place.machine)}, names.size()).first->second);
   return machines;
 }
 

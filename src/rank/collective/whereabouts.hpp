@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "rank/session/members.hpp"
-#include "wire/identity.hpp"
+#include "wire/job_table.hpp"
 
 namespace orrery::rank {
 
@@ -23,7 +23,7 @@ Whereabouts whereabouts_of(const wire::EndpointAddress& address);
 Whereabouts whereabouts_of(const Members& members, std::uint64_t job, Rank rank);
 
 /// Each member's machine, numbered from 0 in the order in which they first appear.
-std::vector<int> machines_of(std::span<const Whereabouts> members);
+std::vector<int> machines_of(std::span<const Whereabouts> members, const wire::JobTable& own_job);
 std::uint64_t fingerprint_of(std::span<const Whereabouts> members);
 
 }  // namespace orrery::rank

@@ -45,9 +45,10 @@ void ReportReader::start(const wire::AttachReply& agent) {
   core::PairHost& pair_host = *this;
   if (!found_memory_for([&] { matcher_.emplace(host, channel_.matcher, agent.unexpected_bytes); }))
     return give_up();
-  pairs_.emplace(pair_host, *matcher_, channel_.matcher, pair_words_, agent.self);
+  pairs_.emplace(pair_host, *matcher_, channel_.matcher, pair_words_, agent.self,
+                 core::PairSender::usual_messages_before_ring, agent.engines);
   core::DirectHost& direct_host = *this;
-  direct_.emplace(direct_host, sockets_, pairs_->receiver(), channel_.matcher, agent.self);
+  direct_.emplace(direct_host, sockets_, pairs_->receiver(), channel_.matcher);
   if (agent.cores == wire::CoreLayout::spare) direct_->note_polling_agent();
   commands_.show_commands_to(pairs());
   traces_.store(agent.traces != 0, std::memory_order_relaxed);

@@ -21,6 +21,7 @@ BULK = ["--bulk", "--block-bytes", 16 << 20, "--pace", 0.05]
 LATE_BLOCKS = [*LARGE_BLOCKS, "--late-blocks", 0.2]
 POLLING = {"ORRERY_POLL": "1"}
 OFFLOADING = {"ORRERY_OFFLOAD": "always"}
+ENGINES = {"ORRERY_ENGINES": "2"}
 SLOW_LINKS = {"ORRERY_NETWORK": "ethernet-1"}
 SPARSE = ["--pace", 0.3, "--block-bytes", 128 << 10, "--strangers-from", 4e9]
 
@@ -372,6 +373,8 @@ def full(random):
         _lent_cores("lent-cores"),
         _lent_cores("offloading-among-ranks", settings=OFFLOADING),
         _under_strain("offloading", client_options=["--pace", 0], settings=OFFLOADING, appetite=5),
+        _lent_cores("engines-among-ranks", settings=ENGINES | OFFLOADING),
+        _under_strain("engines", client_options=LARGE_BLOCKS, settings=ENGINES | TIGHT_BUDGETS),
         _under_strain("tight-budgets", settings=TIGHT_BUDGETS),
         _under_strain("other-settings", f.StopAgent, settings=OTHER_SETTINGS),
         _under_strain("polling", client_options=LARGE_BLOCKS, settings=POLLING, appetite=5),

@@ -23,14 +23,14 @@ void print_crash_note() {
 }
 
 void name_seed_on_crash(const TrialPlan& plan) {
-  crash_note =
-      fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}{}{}{}{}{}\n", plan.seed,
-                  plan.machines, plan.stops ? " --stops" : "", plan.flaps ? " --flaps" : "",
-                  plan.leavers ? " --leavers" : "", plan.holdups ? " --holdups" : "",
-                  plan.stints ? " --stints" : "", plan.piles ? " --piles" : "",
-                  plan.addresses ? " --addresses" : "", plan.pairs ? " --pairs" : "",
-                  plan.direct ? " --direct" : "", plan.suspensions ? " --suspensions" : "",
-                  plan.offloads ? " --offloads" : "");
+  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}{}{}{}{}{}{}\n",
+                           plan.seed, plan.machines, plan.stops ? " --stops" : "",
+                           plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "",
+                           plan.holdups ? " --holdups" : "", plan.stints ? " --stints" : "",
+                           plan.piles ? " --piles" : "", plan.addresses ? " --addresses" : "",
+                           plan.pairs ? " --pairs" : "", plan.direct ? " --direct" : "",
+                           plan.suspensions ? " --suspensions" : "",
+                           plan.offloads ? " --offloads" : "", plan.engines ? " --engines" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();
@@ -100,6 +100,11 @@ Layout some_layout(const TrialPlan& plan) {
     layout.settings.envelope_limit = plan.piles ? 512 : random.one_of({512, 2048, 1 << 21});
     layout.settings.protocol = Protocol::automatic;
   }
+  if (plan.engines) {
+    const std::size_t whole_machines = random.between(1, 2);
+    layout.machines = 2 * whole_machines;
+    layout.engines = wire::EngineMap::dividing(whole_machines, 2 * layout.ranks_per_machine, 2);
+  }
   return layout;
 }
 
@@ -131,7 +136,7 @@ class Trial {
     workload_.favours_neighbours = plan.pairs;
     world_.has_cards = plan.cards;
     world_.pair_bug = plan.pair_bug;
-    workload_.favours_chats = plan.direct;
+    workload_.favours_chats = plan.direct || plan.engines;
     world_.direct_bug = plan.direct_bug;
     world_.offloads = plan.offloads;
     if (plan.stints) world_.work_between_looks = core::BatchLimit::length;

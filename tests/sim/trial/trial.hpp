@@ -26,7 +26,8 @@ struct TrialPlan {
   bool addresses = false;    ///< Favours addresses that tell of a restart before the stream does.
   bool pairs = false;        ///< Gives neighbours pair rings, and favours their small messages.
   Pairs::Bug pair_bug = Pairs::Bug::none;
-  bool direct = false;  ///< Gives pairs direct connections, and favours their small messages.
+  bool engines = false;  ///< With `pairs`: each machine has two engines, with rings between them.
+  bool direct = false;   ///< Gives pairs direct connections, and favours their small messages.
   Direct::Bug direct_bug = Direct::Bug::none;
   bool suspensions = false;  ///< Favours suspensions of the whole job.
   bool cards = false;        ///< Gives the machines cards, with the rules of real ones.

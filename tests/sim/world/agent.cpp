@@ -262,6 +262,13 @@ bool Agent::share_ring(core::SessionId sender, core::SessionId receiver,
                       notice);
 }
 
+bool Agent::share_ring_end(core::SessionId session, const wire::PairNotice& notice) {
+  Pairs& own = process_of(session).library().pairs();
+  if (notice.is_for_sender()) return own.has_been_handed(notice);
+  Process* sender = world_.agent_believed(*this, notice.peer.machine).occupant(notice.peer.slot);
+  return sender != nullptr && Pairs::share(sender->library().pairs(), own, notice);
+}
+
 void Agent::acquaint(core::SessionId session, const wire::PeerReport& report) {
   if (report.kind == wire::ReportKind::vacancy && report.peer.slot == wire::no_slot)
     process_of(session).vacancies.push_back(report.peer.machine);

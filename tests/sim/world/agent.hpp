@@ -152,6 +152,7 @@ class Agent final : core::Host, core::Network, Station {
   const wire::MatcherStatus* status_of(core::SessionId session) override;
   wire::KeptSends* kept_sends_of(core::SessionId session, std::size_t place) override;
   bool should_push(core::SessionId session, wire::Extent buffer) override;
+  bool share_ring_end(core::SessionId session, const wire::PairNotice& notice) override;
   bool share_ring(core::SessionId sender, core::SessionId receiver,
                   const wire::PairNotice& notice) override;
   void acquaint(core::SessionId session, const wire::PeerReport& report) override;

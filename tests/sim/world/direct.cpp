@@ -67,7 +67,7 @@ core::DirectConnections& Direct::connections() {
   if (!connections_) {
     Library& library = process_.library();
     connections_.emplace(static_cast<DirectHost&>(*this), static_cast<DirectSockets&>(*this),
-                         library.pairs().rings().receiver(), library.status, process_.id(),
+                         library.pairs().rings().receiver(), library.status,
                          world_.messages_before_connection.value_or(0));
   }
   return *connections_;

@@ -49,10 +49,14 @@ bool Pairs::share(Pairs& sender, Pairs& receiver, const wire::PairNotice& notice
   return true;
 }
 
+bool Pairs::has_been_handed(const wire::PairNotice& granted) {
+  return handed_over_.contains(key_of(granted.number, true)) && !has_bad_luck();
+}
+
 core::PairRings& Pairs::rings() {
   if (!rings_) {
     rings_.emplace(static_cast<PairHost&>(*this), matcher_, status_, words_, process_.id(),
-                   world_.messages_before_ring.value_or(0));
+                   world_.messages_before_ring.value_or(0), process_.agent().table().engines);
   }
   return *rings_;
 }

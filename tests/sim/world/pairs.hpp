@@ -30,6 +30,7 @@ class Pairs final : core::PairHost {
 
   /// As `Host::share_ring`. In a world with delays, this and the mapping fail now and then.
   static bool share(Pairs& sender, Pairs& receiver, const wire::PairNotice& notice);
+  bool has_been_handed(const wire::PairNotice& granted);
 
   /// Only once the process has attached.
   core::PairRings& rings();

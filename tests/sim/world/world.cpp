@@ -31,15 +31,15 @@ World::World(const Layout& layout)
   timeline.trace("WORLD {} B/us, up to {} us of jitter, a cap of {} envelopes",
                  layout.network.bytes_per_microsecond, layout.network.jitter / 1us,
                  settings.envelope_limit);
-  start_job(0, layout.machines);
+  start_job(0, layout.machines, layout.engines);
   start_job(layout.machines, layout.strangers);
   for (Site site = 0; layout.attached && site < sites(); ++site) {
     for (wire::Slot slot; slot.value < ranks_per_machine; ++slot.value) agent(site).attach(slot);
   }
 }
 
-void World::start_job(Site first, std::size_t machines) {
-  const auto table = std::make_shared<wire::JobTable>();
+void World::start_job(Site first, std::size_t machines, wire::EngineMap engines) {
+  const auto table = std::make_shared<wire::JobTable>(wire::JobTable{.engines = engines});
   for (wire::MachineId id; id.value < machines; ++id.value) {
     table->machines.push_back(
         {first + 1, {random().next()}, network.new_address(first + id.value), id});

@@ -14,6 +14,7 @@ struct Layout {
   std::size_t machines = 2;
   std::uint16_t ranks_per_machine = 1;
   std::size_t strangers = 0;  ///< Machines of a second job. Their sites come after the first job's.
+  wire::EngineMap engines;    ///< Makes the first job's sites engines, which still fail one by one.
   Settings settings;
   NetworkShape network;
   Duration loop_time = 4us;  ///< The longest that an agent takes to act on an event.
@@ -132,7 +133,7 @@ class World {
     Outage* outage = nullptr;  ///< The pause or crash that lasts.
   };
 
-  void start_job(Site first, std::size_t machines);
+  void start_job(Site first, std::size_t machines, wire::EngineMap engines = {});
   [[nodiscard]] std::vector<bool> mask(const std::vector<Site>& members) const;
   void set_outage(Site site, std::optional<Outage::Kind> kind);
   Agent& last_with_ledger_of(const wire::AgentId& agent_id);
