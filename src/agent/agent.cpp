@@ -300,7 +300,8 @@ bool Agent::make_batch(core::CopyBatch& batch) {
     advance_clock();
     engine_.copied(batch);
   };
-  if (is_saturated_ && batch.is_of_remote_reads && !session.last_batch_was_slow) {
+  static const bool no_off = std::getenv("X_NOOFF") != nullptr;
+  if (!no_off && is_saturated_ && batch.is_of_remote_reads && !session.last_batch_was_slow) {
     offloads_.stage({[this, &batch, &session] { copy(batch, session); }, report});
     return true;
   }
