@@ -48,19 +48,24 @@ class Runs {
     return {{range.first, last}, is_in_run ? &run->second.value : nullptr};
   }
 
+  /// If none of the keys had a value and memory runs out, nothing has changed.
   void assign(Range<Key> range, Value value) {
     erase(range);
-    auto next = runs_.lower_bound(range.first);
+    const auto next = runs_.lower_bound(range.first);
+    typename decltype(runs_)::node_type joined;
     if (next != runs_.begin()) {
       const auto previous = std::prev(next);
       if (previous->first + 1 == range.first && previous->second.value == value) {
         range.first = previous->second.first;
-        runs_.erase(previous);
+        joined = runs_.extract(previous);
       }
     }
     if (next != runs_.end() && next->second.first == range.last + 1 &&
         next->second.value == value) {
       next->second.first = range.first;
+    } else if (joined) {
+      joined.key() = range.last;
+      runs_.insert(next, std::move(joined));
     } else {
       runs_.emplace_hint(next, range.last, Run{range.first, std::move(value)});
     }

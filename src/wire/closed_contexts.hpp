@@ -2,9 +2,9 @@
 // them, since a member may come to one of them however late.
 #pragma once
 
-#include <map>
 #include <optional>
 
+#include "base/runs.hpp"
 #include "orrery/types.hpp"
 
 namespace orrery::wire {
@@ -23,49 +23,25 @@ class BasicClosedContexts {
 
   /// Those that were closed already keep their value.
   void close(Run run) {
-    for (auto known = first_from(run.first); known && known->first <= run.last;
-         known = first_from(run.first)) {
-      if (run.first < known->first) insert({run.first, {known->first.value - 1}, run.value});
-      if (known->last >= run.last) return;
-      run.first = {known->last.value + 1};
+    for (Range rest{run.first.value, run.last.value}; true;) {
+      const auto [start, known] = runs_.start_of(rest);
+      if (known == nullptr) runs_.assign(start, run.value);
+      if (start.last == rest.last) return;
+      rest.first = start.last + 1;
     }
-    insert(run);
   }
 
-  void close_all_of(const BasicClosedContexts& other) {
-    for (const auto& [last, run] : other.by_last_) close(run);
-  }
-
+  [[nodiscard]] bool empty() const { return runs_.empty(); }
   [[nodiscard]] std::optional<std::uint64_t> find(Context context) const {
-    const auto run = first_from(context);
-    return run && run->first <= context ? std::optional{run->value} : std::nullopt;
+    const std::uint64_t* value = runs_.find(context.value);
+    return value != nullptr ? std::optional{*value} : std::nullopt;
   }
-
-  /// The run that holds the context, or else the next one.
-  [[nodiscard]] std::optional<Run> first_from(Context context) const {
-    const auto found = by_last_.lower_bound(context);
-    return found != by_last_.end() ? std::optional{found->second} : std::nullopt;
+  void for_each(auto visit) const {
+    runs_.for_each([&](auto range, auto value) { visit(Run{{range.first}, {range.last}, value}); });
   }
 
  private:
-  using Runs = std::map<Context, Run, std::less<>, Allocator<std::pair<const Context, Run>>>;
-
-  /// It overlaps no other. If memory runs out, nothing has changed.
-  void insert(const Run& run) {
-    const auto added = by_last_.emplace(run.last, run).first;
-    const auto next = std::next(added);
-    if (added != by_last_.begin()) join(std::prev(added), added);
-    if (next != by_last_.end()) join(added, next);
-  }
-
-  void join(typename Runs::iterator lower, typename Runs::iterator upper) {
-    if (lower->second.value != upper->second.value) return;
-    if (lower->second.last.value + 1 != upper->second.first.value) return;
-    upper->second.first = lower->second.first;
-    by_last_.erase(lower);
-  }
-
-  Runs by_last_;
+  Runs<std::uint32_t, std::uint64_t, Allocator> runs_;
 };
 
 using ClosedContexts = BasicClosedContexts<std::allocator>;

@@ -28,8 +28,11 @@ TEST(ClosedContexts, AgreeWithAPlainTable) {
 TEST(ClosedContexts, ConsecutiveOnesShareAnEntry) {
   ClosedContexts closed;
   for (const std::uint32_t context : {5, 7, 6, 8, 4}) closed.close({{context}, {context}, 1});
-  EXPECT_EQ(closed.first_from({0})->first.value, 4U);
-  EXPECT_EQ(closed.first_from({0})->last.value, 8U);
+  std::vector<ClosedRun> runs;
+  closed.for_each([&](const ClosedRun& run) { runs.push_back(run); });
+  ASSERT_EQ(runs.size(), 1U);
+  EXPECT_EQ(runs[0].first.value, 4U);
+  EXPECT_EQ(runs[0].last.value, 8U);
 }
 
 }  // namespace

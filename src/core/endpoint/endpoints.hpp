@@ -82,7 +82,7 @@ class Endpoints final : CopyClient {
     std::erase(filled_, seat.member.slot);
     if (const Endpoint& last = *seat.endpoint; directory_.is_rank(last.id)) {
       seat.closed = last.closed_at_predecessors;
-      seat.closed.close_all_of(last.closed);
+      last.closed.for_each([&](const wire::ClosedRun& run) { seat.closed.close(run); });
       seat.broken_groups = last.broken_groups;
     }
     return std::move(seat.endpoint);

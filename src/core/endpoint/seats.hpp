@@ -50,7 +50,7 @@ struct SeatFolding {
 
   static bool is_at_rest(const SlotState& seat) {
     return !seat.endpoint && seat.earlier_leavers.empty() && !seat.death_notice &&
-           seat.last_words.empty() && !seat.closed.first_from({}) && seat.broken_groups.empty();
+           seat.last_words.empty() && seat.closed.empty() && seat.broken_groups.empty();
   }
   static Folded fold(wire::Slot slot, const SlotState& seat) {
     Folded folded{seat.member, seat.restart_expected, seat.generation_after_leave, seat.former,

@@ -181,11 +181,9 @@ const Attachment* Session::adopt(Attachment attachment) {
   epoch_ = Epoch{epoch().value + 1};
   channel_->has_tasks.store(!tasks_.empty());
   note_disturbance();
-  for (auto run = closed_.first_from({}); run;) {
-    write(wire::CloseContextsCommand{.first = run->first, .last = run->last, .value = run->value});
-    const Context next{run->last.value + 1};
-    run = next != Context{} ? closed_.first_from(next) : std::nullopt;
-  }
+  closed_.for_each([&](const wire::ClosedRun& run) {
+    write(wire::CloseContextsCommand{.first = run.first, .last = run.last, .value = run.value});
+  });
   if (!receiving_) write(wire::StopReceivingCommand{});
   phase_ = Phase::attached;
   return &attachment_;
