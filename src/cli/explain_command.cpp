@@ -42,7 +42,7 @@ void print_ranges(const Thresholds& thresholds) {
   }
   if (thresholds.register_from > thresholds.idle_eager_limit) {
     print_row("under " + size(thresholds.register_from), "pull",
-              "but pipeline for a buffer's first use, if copying has proved quicker than the " +
+              "but pipeline for a buffer's first use, which spares it the " +
                   time(thresholds.cost_of_registering) + " of registering");
   }
   print_row("longer", "pull", "paced slices on lanes of their own, which delay no halo or read");

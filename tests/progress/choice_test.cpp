@@ -73,23 +73,9 @@ TEST(Choice, WhereRegisteringCostsABufferIsRegisteredOnItsSecondUse) {
   Sender sender({.settings = {.network = NetworkName::infiniband_100}, .network = fast_link});
   EXPECT_EQ(sender.send(mebibyte, address), Protocol::pipeline);
   EXPECT_EQ(sender.send(mebibyte, address), Protocol::pull);
-  EXPECT_EQ(sender.send(mebibyte / 2, address + page_bytes), Protocol::pull);
+  EXPECT_EQ(sender.send(mebibyte / 2, address + page_bytes), Protocol::pipeline);
   EXPECT_EQ(sender.send(4 * mebibyte), Protocol::pipeline);
   EXPECT_EQ(sender.send(8 * mebibyte), Protocol::pull);
-}
-
-TEST(Choice, FirstUsesGoBothWaysUntilEachHasBeenTimedAndThenMostlyOne) {
-  Sender sender({.settings = {.network = NetworkName::infiniband_100}, .network = fast_link});
-  std::uint64_t address = std::uint64_t{1} << 40;
-  const auto pulled_of = [&](int count) {
-    int pulled = 0;
-    while (count-- > 0)
-      pulled += sender.send(mebibyte, address += 2 * mebibyte) == Protocol::pull ? 1 : 0;
-    return pulled;
-  };
-  EXPECT_EQ(pulled_of(6), 3);
-  // Simulated copies are free, and a pull has to be confirmed.
-  EXPECT_EQ(pulled_of(32), 2);
 }
 
 TEST(Choice, WithinAMachineNothingIsChargedOrMeasured) {

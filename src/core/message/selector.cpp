@@ -69,7 +69,7 @@ Choice Selector::choose(SessionId session, wire::Extent buffer, const LinkFacts&
       was_sent_before(session, buffer)) {
     return {.protocol = Protocol::pull, .collectable = collectable};
   }
-  return {.protocol = first_uses_.choose(buffer.length), .timed = true, .collectable = collectable};
+  return {.protocol = Protocol::pipeline, .collectable = collectable};
 }
 
 bool Selector::was_sent_before(SessionId session, wire::Extent buffer) {

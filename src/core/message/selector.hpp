@@ -5,7 +5,6 @@
 
 #include <array>
 
-#include "core/message/first_uses.hpp"
 #include "core/transfer/pin_cache.hpp"
 
 namespace orrery::core {
@@ -52,7 +51,7 @@ struct Thresholds {
   Duration cost_of_registering;
   /// The longest message that goes eagerly if the control stream has nothing else to carry.
   std::uint64_t idle_eager_limit;
-  /// From here a buffer is always registered on its first use, and below only if that is quicker.
+  /// From here a buffer is registered on its first use, and below on its second.
   std::uint64_t register_from;
 };
 
@@ -81,7 +80,6 @@ enum class StreamLoad : std::uint8_t { idle, busy, backed_up };
 
 struct Choice {
   Protocol protocol;
-  bool timed = false;            ///< Whether the selector wants to hear how long it took.
   std::uint8_t collectable = 0;  ///< As in the envelope.
 };
 
@@ -96,9 +94,6 @@ class Selector {
 
   /// For a message whose sender has no wish.
   Choice choose(SessionId session, wire::Extent buffer, const LinkFacts& link, StreamLoad load);
-  void note_time(std::uint64_t length, Protocol protocol, Duration taken) {
-    first_uses_.note(length, protocol, taken);
-  }
 
  private:
   /// Remembers the buffer. A wrong answer costs only time.
@@ -106,7 +101,6 @@ class Selector {
 
   const NetworkProfile profile_;
   const PinCache& pins_;
-  FirstUses first_uses_;
   std::array<std::uint64_t, 1024> recent_buffers_{};
 };
 

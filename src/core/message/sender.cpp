@@ -467,7 +467,6 @@ void Sender::append_envelope(Machine& machine, const Route& route, const Line& l
   } else if (operation.automatic && envelope.length > always_eager_limit) {
     const Choice choice = choose(machine, route, operation);
     envelope.proposal = choice.protocol;
-    operation.timed = choice.timed;
     collectable = choice.collectable;
   } else if (operation.automatic && is_one_too_many(route, envelope.length)) {
     envelope.proposal = Protocol::pull;

@@ -183,7 +183,6 @@ class Sender : EnginePart {
     wire::DirectNumber number;
     Place place = 0;
     Instant sent_at;
-    Instant fetched_at{};  ///< For the first time, if it is `timed`.
     PoolIndex next = no_index;
     std::uint32_t window_share = 0;
     std::uint32_t loans = 0;
@@ -200,7 +199,6 @@ class Sender : EnginePart {
     bool voidable = false;        ///< A stop has doomed it while `sent`, since the last connection.
     bool lent = false;            ///< Until finished.
     bool automatic = false;       ///< Whether the choice of protocol was left to Orrery.
-    bool timed = false;           ///< For the selector.
     bool unawaited = false;  ///< It is buffer-only, and no flush can have begun since its post.
     Protocol chosen{};       ///< For a message that has been sent, before the receiver had its say.
     Cause doom = Cause::none;

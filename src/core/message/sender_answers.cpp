@@ -97,11 +97,6 @@ bool Sender::receive(Machine& machine, const wire::FinishFrame& frame, ByteView 
   operation.report.protocol = frame.protocol;
   if (frame.collected != 0 && operation.endpoint != nullptr)
     operation.endpoint->message_holders.insert(machine.id);
-  if (operation.fetched_at != Instant{} && frame.cause == Cause::none &&
-      frame.protocol == operation.chosen) {
-    selector_.note_time(operation.buffer.length, frame.protocol,
-                        environment_.now - operation.fetched_at);
-  }
   // A target ends the writes of a leaver, which must not take that for the target's own leave.
   const bool ended_by_leave = frame.cause == Cause::peer_left && operation.doom == Cause::closed;
   const bool refused_here = ended_by_leave || (frame.cause != Cause::none && operation.lent &&
@@ -122,7 +117,6 @@ std::optional<Sender::Loan> Sender::lend(Machine& machine, wire::SequenceNumber 
   if (access != nullptr && access->mode != wire::AccessMode::write) return std::nullopt;
   if (!is_on_offer(parked->second)) return std::nullopt;
   operation.lent |= until_finished;
-  if (operation.timed && operation.fetched_at == Instant{}) operation.fetched_at = environment_.now;
   ++operation.loans;
   if (operation.loans == 1) trace(wire::Milestone::moving, operation);
   return Loan{parked->second, operation.endpoint, operation.buffer};
