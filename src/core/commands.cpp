@@ -1,7 +1,6 @@
 // Checks a rank's commands, and hands each to the part that it is for. The library never writes a
 // malformed one, so that is a sign of a scribbled ring.
 #include "core/engine.hpp"
-#include "core/message/selector.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::core {
@@ -127,39 +126,9 @@ bool Engine::execute(Endpoint& endpoint, const wire::SendCommand& command, ByteV
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer, command.peer);
   } else if (command.direct.count != 0) {
     return direct_broker_.send(endpoint, command, copy);
-  } else if (!take_shortcut(endpoint, command, copy)) {
+  } else {
     sender_.send(endpoint, command, copy);
   }
-  return true;
-}
-
-/// A message for a rank of this machine need not go round by the stream, if it would be the very
-/// next frame read from there, and would be admitted. False if nothing was done.
-bool Engine::take_shortcut(Endpoint& sender, const wire::SendCommand& command, ByteView copy) {
-  Machine& self = directory_.self();
-  const std::uint64_t length = command.buffer.length;
-  if (command.peer.machine != self.id || command.synchronous != 0 || copy.size() != length ||
-      length > always_eager_limit ||
-      propose(environment_.settings, command.protocol, length) != Protocol::eager) {
-    return false;
-  }
-  // A trace pairs a send with its receive by their place in the stream.
-  if (environment_.tracer.recording() || !self.link.stream.unsent().empty() ||
-      !own_frames_.empty() || endpoints_.obstacle(sender, command.peer) != Cause::none ||
-      !sender_.is_clear(command.peer)) {
-    return false;
-  }
-  const Member& member = self.members[command.peer.slot];
-  const wire::EnvelopeFrame frame{.proposal = Protocol::eager,
-                                  .source = sender.id.slot,
-                                  .target = command.peer.slot,
-                                  .life = member.life,
-                                  .context = command.context,
-                                  .tag = command.tag,
-                                  .immediate = command.immediate,
-                                  .length = length};
-  if (!receiver_.admit_at_once(self, frame, copy)) return false;
-  endpoints_.complete(sender, wire::success_of(command, member.incarnation));
   return true;
 }
 

@@ -288,7 +288,6 @@ class Engine final : LinkObserver {
   bool report_last_word(Endpoint& endpoint, const wire::AccessCommand& command);
   /// For a send or access that comes after the endpoint's last.
   bool refuse(Endpoint& endpoint, wire::RequestId request, wire::PeerId peer);
-  bool take_shortcut(Endpoint& sender, const wire::SendCommand& command, ByteView copy);
   bool execute(Endpoint& endpoint, const wire::CancelCommand& command);
   bool execute(Endpoint& endpoint, const wire::AccessCommand& command);
   bool execute(Endpoint& endpoint, const wire::ExposeCommand& command);

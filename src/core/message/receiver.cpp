@@ -73,19 +73,6 @@ bool Receiver::receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteV
   return true;
 }
 
-bool Receiver::admit_at_once(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload) {
-  const auto target = endpoints_.addressed(frame.target, frame.life);
-  if (refusal_of(target, machine, frame)) return false;
-  Endpoint& endpoint = **target;
-  if (endpoint.quarantine({machine.id, frame.source}) != nullptr ||
-      Backpressure::refuses(endpoint, machine.id) || !parts_.admission.has_room(endpoint) ||
-      !parts_.admission.fits_as_new(endpoint, payload.size())) {
-    return false;
-  }
-  admit(endpoint, machine, frame, payload);
-  return true;
-}
-
 bool Receiver::execute(Endpoint& endpoint, const wire::VerdictCommand& command) {
   Machine* machine = parts_.tickets.machine_of(endpoint, command.ticket);
   if (machine == nullptr) return true;

@@ -26,9 +26,6 @@ class Receiver : EnginePart {
 
   /// False if the peer has broken the protocol.
   bool receive(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload);
-  /// The usual case of an eager message, for one that skips the stream. False, with nothing
-  /// changed, if it would need any answer but an acknowledgement.
-  bool admit_at_once(Machine& machine, const wire::EnvelopeFrame& frame, ByteView payload);
   bool execute(Endpoint& endpoint, const wire::VerdictCommand& command);
 
   /// The endpoint's matcher has closed these.
