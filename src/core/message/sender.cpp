@@ -268,23 +268,9 @@ void Sender::start(const Outgoing& operation, ByteView copy) {
 void Sender::enqueue(Route& route, Line& line, PoolIndex index) {
   const bool is_next_to_file = line.held && line.waiting.empty();
   line.waiting.push(operations_, index);
-  count_waiting(route, operations_[index]);
+  route.lengths.add(operations_[index].buffer.length);
   // This is part of its command, so that a flood can't outrun the filing.
   if (Effort effort; is_next_to_file) file_next(route, line, effort);
-}
-
-void Sender::count_waiting(Route& route, const Outgoing& message) {
-  route.lengths.add(message.buffer.length);
-  grace_of(message).add(message.buffer.length, environment_.now);
-}
-
-void Sender::uncount_waiting(Route& route, const Outgoing& message) {
-  route.lengths.remove(message.buffer.length);
-  grace_of(message).remove(message.buffer.length);
-}
-
-BacklogGrace& Sender::grace_of(const Outgoing& message) {
-  return message.report.peer.machine == directory_.self().id ? local_grace_ : remote_grace_;
 }
 
 void Sender::send_waiting(Machine& machine, Route& route, Line& line) {
@@ -294,7 +280,7 @@ void Sender::send_waiting(Machine& machine, Route& route, Line& line) {
     const ByteView payload = bytes_in_hand(*next, {});
     prefetch_bytes(payload.first(std::min(payload.size(), prefetched_bytes)));
   }
-  if (&line != &route.lines.front()) uncount_waiting(route, operations_[index]);
+  if (&line != &route.lines.front()) route.lengths.remove(operations_[index].buffer.length);
   if (operations_[index].stage == Stage::ended) {
     remove(index);
   } else {
@@ -471,8 +457,7 @@ void Sender::append_envelope(Machine& machine, const Route& route, const Line& l
   } else if (operation.automatic && is_one_too_many(route, envelope.length)) {
     envelope.proposal = Protocol::pull;
     collectable = 1;
-  } else if (operation.automatic && is_in_the_way(route, envelope.length) &&
-             !grace_of(operation).lasts(environment_.now)) {
+  } else if (operation.automatic && is_in_the_way(route, envelope.length)) {
     envelope.proposal = Protocol::pipeline;
     collectable = 1;
   }

@@ -34,7 +34,6 @@
 
 #include "core/endpoint/engine_part.hpp"
 #include "core/link/ack_requests.hpp"
-#include "core/message/backlog_grace.hpp"
 #include "core/message/held_line.hpp"
 #include "core/message/length_tally.hpp"
 #include "core/message/machine_lists.hpp"
@@ -310,9 +309,6 @@ class Sender : EnginePart {
 
   void start(const Outgoing& operation, ByteView copy);
   void enqueue(Route& route, Line& line, PoolIndex index);
-  void count_waiting(Route& route, const Outgoing& message);
-  void uncount_waiting(Route& route, const Outgoing& message);
-  BacklogGrace& grace_of(const Outgoing& message);
   void send_waiting(Machine& machine, Route& route, Line& line);
   const Outgoing* look_ahead(const PoolQueue& queue) const;
   void bring_up_access(Route& route);
@@ -377,8 +373,6 @@ class Sender : EnginePart {
   std::vector<Machine*> listed_;         ///< Those with lines that wait for their turn.
   std::deque<wire::PeerId> held_lines_;  ///< Those that may have something to do.
   Effort effort_;
-  BacklogGrace local_grace_;
-  BacklogGrace remote_grace_;
   Place next_place_ = 0;
   std::vector<std::uint32_t> abandoned_;  ///< By the sender's slot.
 

@@ -313,7 +313,7 @@ void Sender::abort(Machine& machine, Cause cause) {
     drop_hold(route, line);
     while (!line.waiting.empty()) {
       const PoolIndex index = line.waiting.pop(operations_);
-      if (&line != &route.lines.front()) uncount_waiting(route, operations_[index]);
+      if (&line != &route.lines.front()) route.lengths.remove(operations_[index].buffer.length);
       remove(index);
     }
   };

@@ -75,7 +75,7 @@ void Sender::hold(Line& line, PoolIndex index) {
   if (operation.abandoned) end_request(operation, operation.doom);
   operation.stage = Stage::queued;
   std::get<wire::EnvelopeFrame>(operation.frame).repeats = 1;
-  count_waiting(route_to(operation.report.peer.machine), operation);
+  route_to(operation.report.peer.machine).lengths.add(operation.buffer.length);
   line.held->put_back(operation.place, as_held(index));
 }
 
@@ -175,7 +175,7 @@ void Sender::file_next(Route& route, Line& line, Effort& effort) {
 /// For a message that has been taken out of its line.
 bool Sender::drop_if_ended(Route& route, PoolIndex index) {
   if (operations_[index].stage != Stage::ended) return false;
-  uncount_waiting(route, operations_[index]);
+  route.lengths.remove(operations_[index].buffer.length);
   remove(index);
   return true;
 }
@@ -195,7 +195,7 @@ void Sender::send_held(Machine& machine, Route& route, Line& line, const HeldLin
   if (!line.held->take_next(operation.stage == Stage::ended))
     links_.reply(machine, wire::PassFrame{.asks_for_series = 1, .target = target.slot});
   if (!drop_if_ended(route, next.operation)) {
-    uncount_waiting(route, operation);
+    route.lengths.remove(operation.buffer.length);
     transmit(machine, route, line, next.operation, {}, next.manner);
     line.held->count_envelope(operation.carried ? operation.buffer.length : 0);
   }
