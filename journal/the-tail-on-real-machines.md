@@ -104,3 +104,6 @@ The first change came after 12 s. Six pauses took 0.94 to 1.83 s, of which the t
 - **There was no slow tenth to leave out.** Nine machines in ten lost under 9% of their time, and the tail was 294 ms where it had been 697. Which machines were robbed changed within seconds: the 13 that were named and the 24 that were replaced three minutes later had four in common.
 - **The pauses ate most of the gain.** With them, and with the untimed checks between steps, the last run took 1.39 s for each step, and the first 1.45. The judge weighs a machine's loss, but not what a change costs, and so made three changes for one machine each. Gathering changes for some multiple of the last pause would help, and was not tried.
 - **Half of the tail is blocks** between machines that lost little. The tunnel takes about 6 CPU seconds a GB, on the same two cores.
+
+The fault job `teams/stolen-cores-that-ranks-share` stages crowded spares on one host. It holds on a quiet one. On a host full of builds it failed twice, and `orrery status` then put the robbed machine's lag down to more work.
+The likely reason is that ranks which queue behind each other look robbed on every machine, once other programs run there too.
