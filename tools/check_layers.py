@@ -43,6 +43,10 @@ MAY_INCLUDE["laggards"] = _BOTTOM
 for _user in ("team", "launch", "cli"):
     MAY_INCLUDE[_user] = MAY_INCLUDE[_user] | {"laggards"}
 
+# Pair rings and direct connections, src/core/bypass, run only in ranks. The engine has their brokers.
+MAY_INCLUDE["bypass"] = _BOTTOM | {"match"}
+MAY_INCLUDE["rank"] = MAY_INCLUDE["rank"] | {"bypass"}
+
 # The core takes events and returns actions, so it has no use for these.
 OUTSIDE_WORLD = re.compile(r"thread|pthread\.h|poll\.h|sys/(socket|epoll)\.h|netinet/.*")
 
@@ -55,7 +59,7 @@ SUFFIXES = {".c", ".h", ".cpp", ".hpp"}
 
 def layer_of(name):
     """The layer of a file, given the name by which it is included."""
-    if name.startswith(("core/collective/", "core/laggards/")):
+    if name.startswith(("core/bypass/", "core/collective/", "core/laggards/")):
         return name.split("/")[1]
     if name in ("orrery/types.hpp", "orrery/collective_types.hpp"):
         return "types"
@@ -71,7 +75,7 @@ def objection(layer, included):
     """Why a file of the layer may not include that name, or None."""
     if ".." in included.split("/"):
         return "includes are written from the top of src/, include/ or the repository"
-    if layer in ("collective", "laggards", "match", "core") and OUTSIDE_WORLD.fullmatch(included):
+    if layer in ("bypass", "collective", "laggards", "match", "core") and OUTSIDE_WORLD.fullmatch(included):
         return "the core has no sockets or threads"
     if layer == "net" and included == NETWORK_INTERFACE:
         return None

@@ -1,3 +1,4 @@
+add_subdirectory(bypass)
 add_subdirectory(collective)
 add_subdirectory(laggards)
 add_subdirectory(match)

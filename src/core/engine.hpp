@@ -13,8 +13,8 @@
 #include "core/endpoint/sweeper.hpp"
 #include "core/endpoint/watches.hpp"
 #include "core/link/link_watchdog.hpp"
-#include "core/message/direct_broker.hpp"
-#include "core/message/pair_broker.hpp"
+#include "core/brokers/direct_broker.hpp"
+#include "core/brokers/pair_broker.hpp"
 #include "core/message/rendezvous.hpp"
 #include "core/message/responder.hpp"
 

@@ -24,7 +24,7 @@ foreach(script IN LISTS scripts)
     # A simulation holds a copy of the core. The others only load the library.
     set(libraries "")
     if(kind STREQUAL "simulation")
-      set(libraries orrery_sim orrery_core orrery_match orrery_wire orrery_base)
+      set(libraries orrery_sim orrery_core orrery_bypass orrery_match orrery_wire orrery_base)
     endif()
     add_custom_command(
       OUTPUT ${program}

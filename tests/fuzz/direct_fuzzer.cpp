@@ -2,8 +2,8 @@
 #include <set>
 
 #include "base/byte_queue.hpp"
-#include "core/match/direct_connections.hpp"
-#include "core/match/pair_rings.hpp"
+#include "core/bypass/direct_connections.hpp"
+#include "core/bypass/pair_rings.hpp"
 #include "fuzz/input.hpp"
 
 namespace orrery::fuzz {

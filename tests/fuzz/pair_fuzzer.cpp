@@ -1,5 +1,5 @@
 // Two pair rings to one receiver. One sender also scribbles on its ring, and the other is honest.
-#include "core/match/pair_rings.hpp"
+#include "core/bypass/pair_rings.hpp"
 #include "fuzz/input.hpp"
 
 namespace orrery::fuzz {

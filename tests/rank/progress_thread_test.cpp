@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "core/match/pair_receiver.hpp"
+#include "core/bypass/pair_receiver.hpp"
 #include "rank/session/session_lock.hpp"
 
 namespace orrery::rank {

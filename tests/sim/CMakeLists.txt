@@ -2,7 +2,7 @@
 file(GLOB sources CONFIGURE_DEPENDS world/*.cpp checks/*.cpp trial/*.cpp)
 add_library(orrery_sim STATIC ${sources})
 target_include_directories(orrery_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(orrery_sim PUBLIC orrery_core)
+target_link_libraries(orrery_sim PUBLIC orrery_core orrery_bypass)
 target_precompile_headers(orrery_sim PRIVATE world/world.hpp)
 
 find_package(CLI11 REQUIRED)

@@ -10,4 +10,4 @@
 
 **Cost.** A waiting reader with more than 4 ms of reads in line also hands the rest over.
 
-**Test.** `tests/core/match/short_reads_test.cpp`.
+**Test.** `tests/core/bypass/short_reads_test.cpp`.

@@ -1,7 +1,7 @@
 // Writes down what a machine's endpoints are waiting for, and changes nothing.
 #pragma once
 
-#include "core/message/direct_broker.hpp"
+#include "core/brokers/direct_broker.hpp"
 #include "core/message/sender.hpp"
 #include "core/transfer/puller.hpp"
 #include "wire/snapshot.hpp"

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "core/message/collector.hpp"
-#include "core/message/pair_broker.hpp"
+#include "core/brokers/pair_broker.hpp"
 #include "core/message/tickets.hpp"
 #include "core/transfer/puller.hpp"
 

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "base/descriptor.hpp"
-#include "core/match/pair_host.hpp"
+#include "core/bypass/pair_host.hpp"
 #include "rank/memory/neighbour_pools.hpp"
 
 namespace orrery::rank {

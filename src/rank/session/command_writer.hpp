@@ -3,7 +3,7 @@
 
 #include "base/descriptor.hpp"
 #include "core/match/acknowledgement_run.hpp"
-#include "core/match/pair_rings.hpp"
+#include "core/bypass/pair_rings.hpp"
 #include "ipc/channel.hpp"
 #include "ipc/ring_backlog.hpp"
 

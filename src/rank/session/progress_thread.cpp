@@ -1,7 +1,7 @@
 #include "rank/session/progress_thread.hpp"
 
 #include "base/threads.hpp"
-#include "core/match/pair_receiver.hpp"
+#include "core/bypass/pair_receiver.hpp"
 
 namespace orrery::rank {
 

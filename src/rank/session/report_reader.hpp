@@ -15,7 +15,7 @@
 #pragma once
 
 #include "base/error_deadline.hpp"
-#include "core/match/direct_connections.hpp"
+#include "core/bypass/direct_connections.hpp"
 #include "rank/api/errors.hpp"
 #include "rank/memory/pair_mappings.hpp"
 #include "rank/session/command_writer.hpp"

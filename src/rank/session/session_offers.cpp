@@ -1,4 +1,4 @@
-// Offers a synchronous or a long message to a neighbour, as core/match/pair_offer.hpp describes.
+// Offers a synchronous or a long message to a neighbour, as core/bypass/pair_offer.hpp describes.
 #include <absl/cleanup/cleanup.h>
 
 #include "rank/memory/page_check.hpp"

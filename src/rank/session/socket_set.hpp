@@ -9,7 +9,7 @@
 #pragma once
 
 #include "base/descriptor.hpp"
-#include "core/match/direct_host.hpp"
+#include "core/bypass/direct_host.hpp"
 #include "ipc/channel.hpp"
 
 namespace orrery::rank {

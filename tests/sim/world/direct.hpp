@@ -2,7 +2,7 @@
 // timer. In a world with delays, sockets also fail to open, break, and damage bytes now and then.
 #pragma once
 
-#include "core/match/direct_connections.hpp"
+#include "core/bypass/direct_connections.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/operation.hpp"
 

@@ -1,7 +1,7 @@
 // A process's pair rings: the production code, over pretended shared memory and a pretended timer.
 #pragma once
 
-#include "core/match/pair_rings.hpp"
+#include "core/bypass/pair_rings.hpp"
 #include "sim/world/operation.hpp"
 
 namespace orrery::sim {

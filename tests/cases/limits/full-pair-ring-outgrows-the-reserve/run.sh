@@ -6,7 +6,7 @@
 # Takes: an empty heap, thousands of new contexts, and `ulimit -d` of 128 MB, which leaves a reserve of 8 MB. One run each held with 256 MB and with no such
 #   limit.
 # Promise: docs/memory.md: "A message that has been acknowledged is not lost for want of memory."
-# Cause: ReportReader::finds_memory is asked once for a notice, but PairReceiver::read and drain_and_remove (src/core/match/pair_receiver.cpp) then take a
+# Cause: ReportReader::finds_memory is asked once for a notice, but PairReceiver::read and drain_and_remove (src/core/bypass/pair_receiver.cpp) then take a
 #   whole ring. The matcher throws `bad_alloc`, and ReportReader::give_up ends it.
 # Seen: 2 of 2 runs, on 1eade504 in 1 of 1, and the control in 0 of 1.
 #   With CONTROL=1 all messages are in one context.

@@ -7,7 +7,7 @@
 # Takes: one fault, of a rare kind: a payload that is replaced before TCP's checksum is made
 # Promise: Promise 1. docs/contract.md: "Bytes that the network changes are caught by a checksum and sent again." docs/security.md: it is for "what the card, its
 #   bus or a middlebox damages", and "misses one in 2^32" of the larger changes. (B9, C19, C44, S10, Q6)
-# Cause: src/core/match/direct_stream.cpp: `checksum_of` and the payload's sum start from 0 on every connection, and a record names neither its connection nor its
+# Cause: src/core/bypass/direct_stream.cpp: `checksum_of` and the payload's sum start from 0 on every connection, and a record names neither its connection nor its
 #   ends. So any connection's record is sound on any other, and `DirectConnection::take_message` takes and acknowledges it if its count is the next one.
 # Fix: Start the sum from a value of the connection and its direction, such as one from the handshake's nonces. Do the same for a control stream's record
 #   (`RecordHeader::of` in src/wire/records.hpp) and a lane's slice, whose sums start only from their own numbers. With three machines and the protocol eager, such

@@ -1,4 +1,4 @@
-#include "core/match/direct_stream.hpp"
+#include "core/bypass/direct_stream.hpp"
 
 #include "base/checksum.hpp"
 

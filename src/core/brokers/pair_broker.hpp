@@ -19,7 +19,7 @@
 #include <absl/container/btree_map.h>
 
 #include "core/message/admission.hpp"
-#include "core/message/pair_outlets.hpp"
+#include "core/brokers/pair_outlets.hpp"
 #include "core/transfer/puller.hpp"
 #include "wire/pair_protocol.hpp"
 

@@ -1,5 +1,5 @@
 // How a message that may have taken both ways is delivered once, or fenced if its send has failed.
-#include "core/message/direct_broker.hpp"
+#include "core/brokers/direct_broker.hpp"
 
 namespace orrery::core {
 namespace {

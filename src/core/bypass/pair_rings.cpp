@@ -1,4 +1,4 @@
-#include "core/match/pair_rings.hpp"
+#include "core/bypass/pair_rings.hpp"
 
 #include "wire/broken_groups.hpp"
 

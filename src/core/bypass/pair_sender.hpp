@@ -11,7 +11,7 @@
 #pragma once
 
 #include "base/reserve.hpp"
-#include "core/match/pair_offer.hpp"
+#include "core/bypass/pair_offer.hpp"
 #include "wire/engine_map.hpp"
 
 namespace orrery::core {

@@ -1,4 +1,4 @@
-#include "core/match/direct_connections.hpp"
+#include "core/bypass/direct_connections.hpp"
 
 #include <bit>
 

@@ -1,4 +1,4 @@
-#include "core/match/direct_connection.hpp"
+#include "core/bypass/direct_connection.hpp"
 
 #include <functional>
 

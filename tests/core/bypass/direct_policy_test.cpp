@@ -1,4 +1,4 @@
-#include "core/match/direct_policy.hpp"
+#include "core/bypass/direct_policy.hpp"
 
 #include <gtest/gtest.h>
 

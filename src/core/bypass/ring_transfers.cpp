@@ -1,4 +1,4 @@
-#include "core/match/ring_transfers.hpp"
+#include "core/bypass/ring_transfers.hpp"
 
 #include <algorithm>
 

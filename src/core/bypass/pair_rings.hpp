@@ -7,8 +7,8 @@
 // journal/pair-rings.md has the reasons and the alternatives.
 #pragma once
 
-#include "core/match/pair_receiver.hpp"
-#include "core/match/pair_sender.hpp"
+#include "core/bypass/pair_receiver.hpp"
+#include "core/bypass/pair_sender.hpp"
 
 namespace orrery::core {
 

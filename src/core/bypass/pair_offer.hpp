@@ -7,7 +7,7 @@
 // journal/offers-in-rings.md has the reasons and the alternatives.
 #pragma once
 
-#include "core/match/pair_host.hpp"
+#include "core/bypass/pair_host.hpp"
 
 namespace orrery::core {
 

@@ -1,4 +1,4 @@
-#include "core/message/pair_broker.hpp"
+#include "core/brokers/pair_broker.hpp"
 
 #include <bit>
 

@@ -1,4 +1,4 @@
-#include "core/match/pair_receiver.hpp"
+#include "core/bypass/pair_receiver.hpp"
 
 namespace orrery::core {
 

@@ -3,7 +3,7 @@
 // The agent first closes the connection, which seals its marks, so the endpoint can no longer end
 // those sends itself. The endpoint still repeats them once it runs. Of two commands with the same
 // count, only the first is carried out.
-#include "core/message/direct_broker.hpp"
+#include "core/brokers/direct_broker.hpp"
 
 namespace orrery::core {
 namespace {

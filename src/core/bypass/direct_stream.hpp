@@ -4,7 +4,7 @@
 #include <array>
 #include <memory>
 
-#include "core/match/direct_host.hpp"
+#include "core/bypass/direct_host.hpp"
 
 namespace orrery::core {
 

@@ -17,7 +17,7 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "core/match/direct_policy.hpp"
+#include "core/bypass/direct_policy.hpp"
 
 namespace orrery::core {
 

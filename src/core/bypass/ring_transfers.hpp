@@ -14,7 +14,7 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "core/match/pair_sender.hpp"
+#include "core/bypass/pair_sender.hpp"
 
 namespace orrery::core {
 

@@ -1,4 +1,4 @@
-#include "core/match/pair_sender.hpp"
+#include "core/bypass/pair_sender.hpp"
 
 namespace orrery::core {
 namespace {

@@ -5,7 +5,7 @@
 // budgets, the errors and the fences all stay with the agents: see DirectBroker.
 #pragma once
 
-#include "core/match/direct_connection.hpp"
+#include "core/bypass/direct_connection.hpp"
 
 namespace orrery::core {
 

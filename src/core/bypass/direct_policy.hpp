@@ -7,9 +7,9 @@
 // worth sending directly.
 #pragma once
 
-#include "core/match/direct_stream.hpp"
+#include "core/bypass/direct_stream.hpp"
 #include "core/match/hash_tables.hpp"
-#include "core/match/pair_receiver.hpp"
+#include "core/bypass/pair_receiver.hpp"
 
 namespace orrery::core {
 

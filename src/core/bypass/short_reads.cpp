@@ -1,4 +1,4 @@
-#include "core/match/short_reads.hpp"
+#include "core/bypass/short_reads.hpp"
 
 namespace orrery::core {
 namespace {

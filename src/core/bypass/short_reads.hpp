@@ -16,8 +16,8 @@
 #include <map>
 
 #include "base/reserve.hpp"
-#include "core/match/backoff.hpp"
-#include "core/match/pair_host.hpp"
+#include "core/bypass/backoff.hpp"
+#include "core/bypass/pair_host.hpp"
 #include "wire/commands.hpp"
 
 namespace orrery::core {

@@ -1,5 +1,5 @@
 // How a direct connection is opened and closed.
-#include "core/message/direct_broker.hpp"
+#include "core/brokers/direct_broker.hpp"
 
 #include "base/checksum.hpp"
 

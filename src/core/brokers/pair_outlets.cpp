@@ -1,4 +1,4 @@
-#include "core/message/pair_outlets.hpp"
+#include "core/brokers/pair_outlets.hpp"
 
 namespace orrery::core {
 namespace {

@@ -16,8 +16,8 @@
 #include "base/reserve.hpp"
 
 #include "core/match/matcher.hpp"
-#include "core/match/ring_transfers.hpp"
-#include "core/match/short_reads.hpp"
+#include "core/bypass/ring_transfers.hpp"
+#include "core/bypass/short_reads.hpp"
 
 namespace orrery::core {
 

@@ -1,0 +1,1 @@
+orrery_layer(bypass orrery_match)
