@@ -7,14 +7,14 @@
 #pragma once
 
 #include "base/lock_holder.hpp"
+#include "core/brokers/direct_broker.hpp"
+#include "core/brokers/pair_broker.hpp"
 #include "core/command_batch.hpp"
 #include "core/endpoint/rank_lifecycle.hpp"
 #include "core/endpoint/resolver.hpp"
 #include "core/endpoint/sweeper.hpp"
 #include "core/endpoint/watches.hpp"
 #include "core/link/link_watchdog.hpp"
-#include "core/brokers/direct_broker.hpp"
-#include "core/brokers/pair_broker.hpp"
 #include "core/message/rendezvous.hpp"
 #include "core/message/responder.hpp"
 

@@ -18,8 +18,8 @@
 
 #include <absl/container/btree_map.h>
 
-#include "core/message/admission.hpp"
 #include "core/brokers/pair_outlets.hpp"
+#include "core/message/admission.hpp"
 #include "core/transfer/puller.hpp"
 #include "wire/pair_protocol.hpp"
 

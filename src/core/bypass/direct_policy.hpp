@@ -8,8 +8,8 @@
 #pragma once
 
 #include "core/bypass/direct_stream.hpp"
-#include "core/match/hash_tables.hpp"
 #include "core/bypass/pair_receiver.hpp"
+#include "core/match/hash_tables.hpp"
 
 namespace orrery::core {
 

@@ -15,9 +15,9 @@
 
 #include "base/reserve.hpp"
 
-#include "core/match/matcher.hpp"
 #include "core/bypass/ring_transfers.hpp"
 #include "core/bypass/short_reads.hpp"
+#include "core/match/matcher.hpp"
 
 namespace orrery::core {
 

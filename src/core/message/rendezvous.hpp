@@ -4,8 +4,8 @@
 // quarantine, then shows that the send is over, and only the receive is left to fail.
 #pragma once
 
-#include "core/message/collector.hpp"
 #include "core/brokers/pair_broker.hpp"
+#include "core/message/collector.hpp"
 #include "core/message/tickets.hpp"
 #include "core/transfer/puller.hpp"
 

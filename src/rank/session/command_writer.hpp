@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/descriptor.hpp"
-#include "core/match/acknowledgement_run.hpp"
 #include "core/bypass/pair_rings.hpp"
+#include "core/match/acknowledgement_run.hpp"
 #include "ipc/channel.hpp"
 #include "ipc/ring_backlog.hpp"
 
