@@ -25,7 +25,7 @@ static_assert(std::endian::native == std::endian::little,
               "structures travel as they lie in memory");
 
 /// Agents, and an agent and a library, talk only if theirs are equal.
-inline constexpr std::uint32_t version = 18;
+inline constexpr std::uint32_t version = 19;
 
 /// A job's machines are numbered from 0, alike at every agent. Each agent numbers machines from
 /// outside its job after those, as it meets them.
