@@ -44,3 +44,43 @@ Two further causes of failures by chance were [in the matcher](bugs/matching/fir
 
 `mpi-is-told-less-of-its-host-than-under-mpirun` failed by chance once "cannot run" was no skip any more. The first guess, that two mpiruns remove each other's session folder, did not show in 289 starts.
 The case makes mpirun's file of ranks from lines that two ranks print. In all 13 failures of 115 runs, rank 1 came first, which mpirun refuses. With the lines sorted, 119 runs of 119 held.
+
+## What each set of tests covers
+
+### Testing
+
+`make test` keeps what it has compiled and linted in `~/.cache`, by content, so a fresh clone repeats only the work for what has changed. Every test runs each time.
+It needs about 20 GB of free disk for `build/` and that cache. A failed `make faults` leaves up to 8 GB of records besides.
+
+### The simulation
+
+`tests/sim` runs the production core on a simulated clock and network, under random work and faults, and checks every promise.
+`ctest -L sim` runs 3,000 seeds of 2 to 40 machines and three of 500 (200 and one under the sanitizers), some hundreds for each kind of fault, and the incast and pinning scenarios.
+A failure prints its seed, and `build/release/tests/simulate --verbose --seed N` replays it exactly. The tests under `tests/core` use the same
+world, so none depends on the host's speed. [tests/sim/README.md](../tests/sim/README.md) has the rest.
+
+### Every request against every event
+
+`ctest -R ^requests` tries each kind of request, at both its ends and two lengths, on cold and warm endpoints, against a freed allocation or other handle, a drop, a cancel, a leave, a fork, a bad buffer, no memory, a lost peer and a replaced agent.
+A new kind gets a row in `tests/rank/requests/kinds.cpp`, and a new rule a test in `events.cpp`.
+
+### The costs of small operations
+
+`ctest -L costs` holds a message, a read and a short allreduce to a number of system calls and to a path, past the agent or through it. It does so within a machine and between two, in C++ and in MPI.
+It counts the calls of the application's thread, but for those that only wait or poll, and not the agent's. The budgets are in `tests/costs/native.cpp` and `mpi.cpp`.
+
+### Orrery as a guest
+
+`ctest -L guest` runs native, C, team, provider and MPI programs with large thread-locals, under floating-point traps and rounding, other locales, `atexit`, small stacks and forks.
+It also reads the libraries' code for destructors of globals, and for threads that aren't a `QuietThread`.
+
+### Open MPI 5
+
+`make open-mpi-5`, as root, installs a Debian 13 under `build/debian-13`, builds Orrery there, and runs MPI's tests and its cases on files, datatypes, collectives and waits. It is part of `make test`.
+`MPI_5_CASES=^mpi` runs all those cases, and `tools/with-open-mpi-5.sh COMMAND` anything else.
+
+### Verbs
+
+`make verbs` boots an emulated guest with Soft-RoCE, and runs the conformance tests, Larkspur, MPI and faults there. It needs four cores, and no root. `make test` runs a short form, for which two do.
+
+CMake finds the lines by which cases name their programs, and builds all of those once before `make cases` runs any. Each case gets four cores of its own. One that reaches no verdict fails, even if it is open.

@@ -1,7 +1,7 @@
 # Brief loans
 
 **Decision.** A thread that tests, or that waits for a short cut's message, lends its core as soon as it knows that the agent has work, and only until that is done.
-[The data path](../docs/data-path.md#brief-loans) describes what was built.
+[The data path](brief-loans.md#the-design-in-detail) describes what was built.
 
 ## The problem
 
@@ -63,3 +63,23 @@ These are medians of three runs on that machine, with four jobs of eight cores s
 | 8 B to oneself | 15 | 1.4 | 0.3 |
 
 With holding and offers switched off, the halos took 285 and 367, 300 KB at 1x8 took 983, and `MPI_Ssend` 28.
+
+## The design in detail
+
+[The manual](../docs/data-path.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Brief loans
+
+A thread that tests has its own work to do. One that waits for a short cut's message would hear of that late during a loan. So these two lend their cores only when they know that the agent has work, and get them back as soon as it finds no more, or after 50 us.
+Each test that fails looks at three signs, unless another core runs the engine.
+
+| Sign | Says | Costs |
+|---|---|---|
+| The command flag, a word that all ranks of the machine share | A rank has written a command. | A load |
+| The lending board | The last round has left work. | A load |
+| The work bell, an epoll around the agent's own | A socket or a lane is ready. It tells one rank, and shows no event. | A system call, once a microsecond at most, and only within 4 ms of the agent's last operation |
+
+A thread **overlaps** if it spends a fifth of its time in stretches of over 1 ms that follow a test. It is spared the loans while it computes for over 25 us between its tests. The agent's batches cost it less.
+One that has done nothing but test for 50 us also lends its core for slices, or yields it if no polling thread would borrow it.
+
+All three signs are hints. A rank that scribbles on the flag or silences the bell leaves the work to the stand-by thread.

@@ -34,7 +34,7 @@ In each job, 15,000 to 22,000 receives passed an earlier message of their sender
 Their results were right. It needed no fault, and was common: 107 collective calls took over 0.5 s, and 384 over 0.25 s, the first of them at 3 s. Half of the pile's receives took over 10 ms, against 0.04 ms in `at-16`.
 
 Held lines now start over less often, and speed up gradually. At 2480c94 the same job passes, and no job of `piles` has a stall of 0.5 s. With the checker's limit at 0.25 s, this one has 12, in five collectives that took up to 0.34 s.
-That is still more than promise 5 gives a transfer. [deadline.md](../docs/deadline.md#limits) lists it as a limit.
+That is still more than promise 5 gives a transfer. [The manual](../docs/limits.md#lateness-promise-5) lists it as a limit.
 
 ## Fixed: a short answer of `take_finished`
 
@@ -44,7 +44,7 @@ At 2480c94 it gives all 5,000 at once, for sends and for receives. The client wa
 ## Still open: completions past a full ring
 
 **Completions that don't fit a rank's ring are not ready until it calls the library.** Promise 5 says that no call is needed. This is not about the cap, and has failed no run.
-[deadline.md](../docs/deadline.md#limits) gives the limit as 8,000 completions, or twice that if none is of a small receive. **At 5977dd5 that holds.** At 2480c94, small receives could meet it from 128 on.
+[The manual](../docs/limits.md#lateness-promise-5) gives the limit as 8,000 completions, or twice that if none is of a small receive. **At 5977dd5 that holds.** At 2480c94, small receives could meet it from 128 on.
 
 In a program that was not kept, a rank posts its requests, collects the first 40, and sleeps for 4 s. Its peer matches the others after 1 s. It ran beside `full` at both commits.
 

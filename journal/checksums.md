@@ -137,3 +137,32 @@ The sender's sum is the larger part, and hardly depends on the algorithm. Lent p
 So the checksum costs the step 21 to 27 ms there. The sums themselves explain about 13, and the rest was [traced later](the-cost-of-a-block.md), to too many copies at once. The step does not show CRC-32C's gain, which is 3 ms by the clocks in the couriers and so within the noise. It was kept for the
 receiver's CPU time. Every kind of prefetching made the sum slower, yet the step was shorter, even with the kind that changed least. That may be the order of the runs, so none was kept, and it deserves a run in another order.
 On Zen 5 the sum from memory is already as quick as loading one byte of each line, and no prefetching helped. In a loaded run there, the sums took 0.060 and 0.039 s/GB, which would be 7 ms a step; that step was not timed on a quiet host.
+
+## What damage does, path by path
+
+[The manual](../docs/security.md) leaves these details out. They still hold.
+
+### The checksum
+
+TCP's own checksum has 16 bits, is often computed by the card, and so misses what the card, its bus or a middlebox damages. So Orrery checks
+every byte that it sends between machines.
+
+| Bytes | Check | After damage |
+|---|---|---|
+| Control streams and bulk lanes | CRC-32C | The connection is replaced, what is unconfirmed is sent again, and the agent writes a warning. |
+| Direct connections between ranks | CRC-32C | The connection is closed, and what is unconfirmed goes through the agents. |
+| Launchers' messages, and agents' tables and snapshots | CRC-32C | A new connection repeats them. |
+| Handshakes | The proof of the secret | The dialler tries again. A launcher or tool gives up after four wrong answers. |
+| Datagrams | The proof of the secret | The datagram counts as lost. |
+
+CRC-32C finds every change of up to three bits, or within 32 bits in a row, and misses one in 2^32 of the others. Applications see only a delay, unless nothing gets through for 2.6 s, which is a cut. Damaged bytes may lie in the buffer of a receive or read
+until it completes, but never in a region. A buffer that changes during its transfer, as when two receives share it, looks like damage. For 2 s after lanes have
+broken repeatedly, the agents therefore sum private copies, and such a transfer still ends.
+
+Copies within a machine are not covered, nor is
+what mpirun, Slurm or Open MPI's own transports carry.
+
+`ORRERY_CHECKSUM=off` drops the check of the table's first row, and [saves its cost](checksums.md). A receive can then succeed with bytes that the network has changed.
+The setting must be the same everywhere, and [a difference is refused](../docs/inspecting.md#settings-that-must-agree).
+
+[testing.md](../docs/testing.md#fuzzing) says how all this is tested.

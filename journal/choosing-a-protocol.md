@@ -97,3 +97,35 @@ The price is one first use in 16 that goes the slower way. The sweep's medians h
 
 On all 32 cores of the Xeon, 16 MB also missed, at 1.12. Its last slice was 1 MB, for one thread to copy after the last registration. Cutting by what is left, and not by the whole length, gave 0.99 and 1.00 (9e3ec07).
 **That was wrong for transfers that share a route,** which take turns by slices: one near its end lost its share, and `slow_receiver` over `tc` at 10 Gbit/s went from 44 ms to 52. Now only a lone one gets finer (6335a19), and it takes 42.
+
+## The design in detail
+
+[The manual](../docs/protocol-choice.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### How a protocol is chosen
+
+Nothing needs tuning. `orrery explain` prints the ranges, from the code that agents choose with (`src/core/message/selector.hpp`).
+It runs outside a job, so it supposes a link: see `--network`, `--round-trip-us` and `--link-gbit`.
+
+| A message of | is proposed as | unless |
+|---|---|---|
+| up to 8 KB | eager | the stream is backed up, and a much shorter message waits, or messages are finding no receives: then those of 256 B or more go by pipeline, and are collected. Or the job has over 160 machines, and it is over half the share and has no room in the window: then pull, and it is collected |
+| up to 64 KB | eager | the control stream has been backed up for 8 ms and a round trip, or 256 KB have waited in it for 3 ms and eight round trips: then pull, so that halos behind it get through, and it is collected if no receive has matched by the next tick. Or it is longer than the machine's share: then pull, and it is collected |
+| up to 256 KB | eager | the stream is busy, it is longer than the machine's share, it is over 128 KB within a machine, or the link is too slow for the saved round trip to matter: then as below |
+| under 8 MB, or less on a slow link | pull | registering costs time, this is the buffer's first use, and copying has been quicker for such messages: then pipeline |
+| more | pull | |
+
+Each link's round trip comes from its lease, and its rate from how long eager payloads take to be acknowledged. Within a machine
+neither counts, and registering is free. First uses are timed: for each doubling of the length, the two ways take turns until each has three times, and then one message in 16 tries the slower again. An agent keeps those times for all its links together. Reads and writes are eager up to 64 KB and the machine's share, and pulled beyond.
+
+A machine's **share** is 2.5 MB divided by the number of machines in the job, and at least 8 KB, so that all of them together can't fill one port for long. It is under 64 KB
+from 41 machines on, and `orrery explain` leaves it out. A payload that is **collected** is fetched without waiting for a receive, while the receiver's budget has room. So its send needs no receive, like an eager one.
+
+The receiver has the last word. Past its budget for unexpected payload it declines the bytes, and fetches them after the match. A
+slice that either end can't pin is copied. `ORRERY_PROTOCOL` or `SendOptions::protocol` replaces the proposal, but not those limits.
+
+### Against the forced protocols
+
+`orrery bench sweep` times every size from 16 B to 256 MB under each protocol in turn. The aim is to be within 10% of the best.
+It takes the median of the ratios within rounds, and adds rounds until that is precise, so a host that slows down for a while cancels out.
+`--fresh-buffers` uses buffers that were never registered.

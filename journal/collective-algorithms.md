@@ -42,3 +42,31 @@ Each row is one run, so differences under 20% mean nothing. Most runs changed se
 | Not waiting for short sends to be acknowledged | A short broadcast fell from about 95 to 30 us, but the barrier took 89 and 121. The guess had been that it would halve. | Not taken: a member that exits after a barrier could then fail the others. |
 
 The settings that were taken have not been timed together, nor has the overlap with them. The other lengths at which algorithms change were argued.
+
+## The thresholds
+
+[The manual](../docs/collectives.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### The algorithms
+
+Short collectives send at most one message of values from one machine to another, unless their blocks vary or they need an order of ranks that the machines don't keep.
+In a barrier and a short allreduce, only one member of each machine crosses the network.
+
+| Collective | Length | Algorithm |
+|---|---|---|
+| Barrier; reduce, allreduce, reduce-scatter, scan | up to 8 KB, or 32 KB for a reduction between machines | Each machine's members send to their leader. The leaders use recursive multiplying (Rüfenacht, Bull and Booth), in teams of up to eight. On one machine, all members do. |
+| Reduce, allreduce, reduce-scatter | longer | Rabenseifner's reduce-scatter and allgather, first within each machine and then in up to 16 lanes across them (Träff and Hunold), in pipelined segments |
+| Scan | longer | A pipelined chain, or recursive multiplying in segments if there are over eight members for each segment |
+| Broadcast | up to 64 KB | A binomial tree of the leaders, with the same edges for every root |
+| | longer | A pipelined binary tree of machines, or a chain if there are two segments for each machine |
+| Allgather | blocks of up to 4 KB | Recursive multiplying, as above |
+| | longer | Multi-lane: each block crosses to each machine once |
+| Gather, scatter | equal blocks of up to 8 KB in all | The messages of an allgather |
+| | equal blocks of up to 4 KB | A tree of two levels, with one message for each machine |
+| | others | Linear |
+| Alltoall | equal blocks of up to 256 B | Node-aware aggregation (Bienz, Gropp and Olson) |
+| | equal blocks of which a machine has up to 64 KB for each member | A two-level exchange: a swap within the machine, and then one message to each other machine |
+| | others, and on one machine | Pairwise exchange, 32 steps at a time, or 2 MB for equal blocks of 64 to 512 KB between machines |
+| Sparse exchange | | NBX (Hoefler, Siebert and Lumsdaine) |
+
+Between machines, a message of up to 512 KB goes in fragments of 128 KB, which fit into [direct connections](../docs/data-path.md#direct-connections).

@@ -54,3 +54,13 @@ So a second allreduce confirms that each member has reserved it.
 - Two of its first checks were wrong. One wanted a disagreement to be *named* in the call that had it, but a root that has run ahead may name it in its next call, and the other member then fails with `group_broken`.
   The other applied the 5 s to a run with no fault, which had hundreds of segments on a slow path.
 - Two planted bugs were given up. Parcels that are not synchronous passed 20,000 seeds, since an ordinary send also ends only once it has arrived. An executor that looks only at the message that it waits for was caught, but only once in some thousands of seeds.
+
+## The design in detail
+
+[The manual](../docs/collectives.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Schedules
+
+A pure function in `src/core/collective` turns a call into a **schedule**: one member's list of sends, receives, waits, copies and reductions, with no address in it. An executor without I/O takes its steps through ordinary
+requests, on whichever thread finds one ended. A group keeps its last 16 schedules, so a call that repeats one plans and allocates nothing.
+[The simulation](../tests/sim/README.md#collectives) runs both under faults, and [`orrery bench collectives`](../docs/benchmarks.md) times them.

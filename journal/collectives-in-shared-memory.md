@@ -6,7 +6,7 @@ With them, on a quiet 32-core EPYC virtual machine, the barrier took 4.3 to 5.3 
 **The floor.** A cache line takes 0.2 to 0.4 us from one of these cores to another. A barrier needs one store that takes its line back and one load of each other member's, which can overlap: about 0.8 us.
 A ring can't get there. Each send ends in an atomic exchange, so the misses of seven sends follow one another, and each message also has a request and a match. The profile was flat.
 
-[docs/collectives.md](../docs/collectives.md#within-a-machine) says what was built. Unless a figure is given, a choice was argued and not measured.
+[docs/collectives.md](collectives-in-shared-memory.md#within-a-machine) says what was built. Unless a figure is given, a choice was argued and not measured.
 
 ## Long messages
 
@@ -79,3 +79,15 @@ These were tried on the same build, in one run each of a plain loop of calls. Th
   which was excused, and the root then took the stale entry for one of its next barrier. With messages, the closed context had always stopped that. A failed check now fails any collective but another short broadcast.
 - A member crashed as it withdrew a send that had succeeded at once, and so had no request.
 - The planted bug that leaves a withdrawn block's stamp passed for 40 s of seeds, because no simulated member ever failed while another could still succeed. A member may now drop its collective just before it crashes.
+
+## The design in detail
+
+[The manual](../docs/collectives.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Within a machine
+
+After about 20 collectives, and one more for each member beyond 32, a group's members on one machine get a **segment**: each has a region of its send pool that only it can write, and the others read. Every collective but a short broadcast then begins with all
+of them publishing their call there. Up to 64 KB of values go along, in a barrier, reduce, allreduce, reduce-scatter, allgather or alltoall, in a short scan, and in a gather or scatter that is short or on one machine, unless only some members know all the lengths. Those then need no message within the machine.
+Sums are grouped in the same way with or without a segment. A machine with over 128 of a group's members has none, and an endpoint has one for at most 24 groups at a time.
+
+Any other message of 8 KB to 4 MB within a machine is **staged**, except in a short broadcast. Its sender copies it into its pool, once for all receivers, and tells them where it lies.

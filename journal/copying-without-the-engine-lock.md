@@ -34,3 +34,22 @@ The first two were prototypes on 895818f.
 ## What the cases show
 
 The bystanders' worst round trip took 6 ms beside a page that takes 5 s, and 3 ms beside a rank that maps 3 GB. With porters it took 8 and 13 ms. Each is one run on four cores of a busy host.
+
+## The design in detail
+
+[The manual](../docs/data-path.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Copies without the engine lock
+
+A call on a rank's memory can take any time: a page may be slow to come in, or the rank may be in a long `mmap`. So the engine only queues its copies. In each round the control thread
+takes them one rank at a time, puts down the engine lock, and makes one system call for that rank's reads or writes. Then it takes the lock again, and the answers leave with the rest of the round.
+
+If it is not back in 1 to 3 ms, a stand-by thread takes the lock and is the control thread from then on. The late thread hands in its results when it has them, and stands by in turn. A rank whose last batch
+was slow is not waited for at all.
+
+- A rank has one batch in flight at most, so a slow page delays only that rank's copies.
+- An atomic waits for one in flight on another thread if their words may be the same memory. Against other agents of the host it takes a lock on its word, for which a shared mapping or an `Allocation` uses an empty file, `/dev/shm/orrery-atomics-*`. A second lock, on an `eventfd`, keeps those of other users and containers off a shared mapping, and off an `Allocation` once a forked child uses Orrery too. Atomics on such memory give `bad_buffer` if the agent has no descriptors for these locks.
+- The last thread that is not in a copy never begins one, so the engine runs even if the system refuses further threads.
+
+These copies use `process_vm_readv` and `process_vm_writev`, or where those are denied a `/proc/self/mem` that the rank has handed over, with its `/proc/self/maps` for the pages' rights.
+A batch that lies wholly in the allocator's arena goes through the agent's own mapping instead, from Linux 6.11, after one look at the rank's. Lanes use that mapping too, for 1 ms after the kernel has said that the rank still shares it.

@@ -96,3 +96,41 @@ Three things were weighed and not built:
 - **Polling without epoll.** A bare ping-pong of 64 B took 7.9 us one way with the library's two nested epolls, 7.6 with `poll`, and 7.4 with `recv` alone.
 - **Holding a `send`'s acknowledgement for a reply that is expected.** That would halve its round trip. But a wrong forecast leaves the sender waiting for a timer, which promise 4 forbids.
 - **Messages of up to 1 MB,** which take 2.5 times Open MPI's time through the agents. A halo would wait behind their bytes, and each connection would need buffers of that size.
+
+## The design in detail
+
+[The manual](../docs/data-path.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Direct connections
+
+Once an endpoint has sent 32 messages to one of another machine, or fewer long ones, the two agents dial a TCP connection, prove the secret, and hand it to the pair. The endpoints write and poll it themselves, for messages of up to 512 KB.
+
+A **burst** is the sends between two waits. If an endpoint's bursts have ended in a wait at once, it writes only the first short message to each peer, and **holds** the others, to write them together when it waits or tests.
+It also holds what its congestion window has no room for. If it goes to compute instead, with or without tests, it holds none until prompt bursts would have made up for the delay. The progress thread writes what is left.
+A long burst that isn't held is left to the agent, which batches it, and an endpoint that keeps making those asks for no connection.
+
+An agent with a core of its own also keeps each `send` of up to 8 KB.
+An endpoint has at most 32, and one is closed after 10 s without a message. There are none on a link of over 4 ms or an emulated one, between jobs, in a trace, or if `ORRERY_PROTOCOL` is set.
+
+**A connection only ever succeeds.** The sender keeps each message, in its send pool or a collective's buffer, until the receiver acknowledges it: at once for a `send`, and otherwise with a reply or within 8 ms. On any doubt, it **repeats** what it keeps as ordinary sends.
+The pair's messages are counted, and the receiver and its agent take each one by a compare-and-swap on a **mark** in their shared memory. So just one copy is delivered, even if the receiver is stopped.
+
+| If | Then |
+|---|---|
+| A message has to go through the agent | What is kept is repeated in front of it. The next direct message waits for it at the receiver. |
+| A message is synchronous | The receiver takes it only into a waiting receive, so the acknowledgement proves the match. If none comes in 0.2 ms, it declines. |
+| A waiting sender has no answer in 0.5 ms, or more while the link carries a long message, or the receiver declines, lacks room or has closed the context | The sender repeats, and uses the agent for a while that doubles each time. |
+| Nothing is acknowledged for 24 ms, or the connection is reset or damages a byte | The sender repeats, and the connection is closed. The pair asks for another later. |
+| The sender has kept a message for 20 to 30 ms, as when it is stopped | Its agent, which sees what is kept, closes the connection and repeats in its place. |
+| An endpoint leaves, dies or is silent for 0.5 s, or a budget runs short | Its agent seals the marks, and tells the other agent how much was taken. Those sends succeed, and the rest end as any others. |
+| A sender loses its peer without that word | A second mark says which sends have succeeded. The receiver's agent gets that count, and drops all later messages, before it reports the return. |
+| The receiver computes or sleeps | Its progress thread looks at each tick while a connection is busy. Later, and for a sleeping thread, the watchdog passes the next arrival on. |
+
+### Short cuts
+
+The agents grant [pair rings and direct connections](../docs/data-path.md), and take them back.
+
+- A pair's messages are counted on both ways. A receiver takes one from a short cut only once it has had all before it.
+- What a direct connection leaves unacknowledged is repeated through the agents, which carry out each count only once.
+- A read that its owner answers has no count. It changes nothing, so the reader may repeat it through the agents, and drops a late answer by its serial.
+- A direct connection's records are always checksummed, from its id and both incarnations.

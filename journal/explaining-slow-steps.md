@@ -18,3 +18,10 @@ One wait spans all the rounds of a collective, and that send had only been poste
 Marks and waits carry the rank's own time, since the agent of a computing rank may take a command 4 ms late. The hosts' clocks can differ, so the walk follows each transfer at most once, and never goes forward.
 
 `Trace.NamesASlowRankALateReceiveAndASlowLink` plants one delay of each kind in 40 steps.
+
+## Whose waits and steps count
+
+[The manual](../docs/inspecting.md) leaves these details out. They still hold.
+
+In a trace every message goes through the agents, so steps of under a few milliseconds are slower than without it. A rank's waits are those of the threads that mark its steps, at all its endpoints and in MPI's calls. If those threads never wait, the others' count.
+A team's steps are numbered in the order taken, through all its generations. Outside a team, a restarted rank's marks count from the first step again, so trace a run without a restart.

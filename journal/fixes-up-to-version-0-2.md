@@ -7,7 +7,7 @@ This list was the changelog while the bugs were being fixed. It had grown to 10,
 - [Each collective](../docs/collectives.md) has a form that returns a request, and finishes while every rank computes. Reduce, scan, reduce-scatter, gather, scatter, alltoall, blocks that vary, a sparse exchange, `split` and `duplicate` are new, in C++ and C.
 - Reductions take integers of 8 and 16 bits, complex numbers, products, logical and bitwise operators, locations, and operators of your own. An allreduce no longer needs a copy of its values. It may group a floating-point sum differently than before.
 - Members that disagree on the collective, root, type or length get an error, where they used to hang or get wrong values. A broadcast of over 64 KB now waits for all members to enter it.
-- Within a machine, collectives [go through shared memory](../docs/collectives.md#within-a-machine).
+- Within a machine, collectives [go through shared memory](collectives-in-shared-memory.md#within-a-machine).
 - `orrery status` names the collective in which ranks wait, and who has not entered it. `orrery bench collectives` is new.
 
 ## MPI

@@ -181,4 +181,38 @@ K was taken, but only while the engine needs a fifth of its core, since a lone b
 The last row can't be taken as it is, as that rule cured the same case over `tc`.
 The branch `s5/clog-only-if-undelivered` applies the rule only while TCP has over 64 KB to deliver. Its test fails, because a paused agent of the simulation has no receive buffer, so it is not in the product.
 
-**What still misses** is listed in [docs/deadline.md](../docs/deadline.md#limits).
+**What still misses** is listed in [the manual](../docs/limits.md#lateness-promise-5).
+
+## Flow control in detail
+
+[The manual](../docs/protocol-choice.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Flow control
+
+An agent always reads its sockets to their end, so no message can block the stream behind it. Instead, these hold senders back. [memory.md](../docs/memory.md) has the budgets' sizes.
+
+| What is short | What happens | In `src/core/` |
+|---|---|---|
+| A rank's budget for unexpected payload | Its agent passes on the envelope and declines the payload. The sender still has that, and it is fetched after the match. | `message/admission.cpp` |
+| The machine's cap on envelopes | Envelopes stay with the sender, whose agent looks among them for what any receive waits for. | `message/backpressure.cpp`, `message/sender_backpressure.cpp` |
+| Room in the control stream | A payload that would make others late stays behind its envelope, and the other agent fetches it with or without a receive. | `message/selector.cpp`, `message/collector.cpp` |
+| A link, or a machine's port | Transfers are asked for slice by slice, within congestion windows. | `pacing/` |
+| The budget for pinned memory | A slice is copied instead of pulled. | `transfer/` |
+
+### The control stream
+
+Envelopes keep their order, so a payload in a backlog would delay all that follows. No payload stays behind while the agents, and not the link, are the slow part.
+On the long links of a large job, payloads also stay behind once a machine has its share under way.
+
+### Congestion windows
+
+The receiver asks for each slice, within a window for each source and one for its whole machine. The sending machine has such a window for its port too.
+All follow the delay that slices meet, which keeps a block from building a queue in front of halos and reads. A full link still delays those by several milliseconds.
+Among the accesses and transfers that wait for one machine, the next is the one that would end first if all shared the link. Machines share a port by their numbers of transfers.
+What has piled up in a pause or a cut counts as one transfer.
+
+### TCP
+
+Connections use cubic, or reno if the host denies that. One that loses packets on a path with no queue takes BBR while that lasts, if the host allows it, and its machine gets eight lanes.
+Without BBR, a loss of one packet in 1,000 holds two machines to about 700 Mbit/s over a round trip of 2 ms. A lane starts slowly again after a rest of over 200 ms, and a control stream after 8 ms from Linux 6.15.
+While ranks compute, a lane from another host is read once for each megabyte. [The journal](lanes-on-real-links.md) has the figures.

@@ -105,3 +105,21 @@ The three later changes together, against lent cores alone, on a third host and 
 - After the last waiting rank begins to compute, its machine answers nothing for 0.4 to 1.2 ms. A remote read that comes just then is slower than it was.
 - Pushing back the stand-by's timer took 16 to 34 us on the busy host, every 800 us.
 - Under `mpirun` a futex would be the better hand-over. Older kernels, whose yield differs, were not tried.
+
+## The design in detail
+
+[The manual](../docs/data-path.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Lent cores
+
+With a rank on every core, waking a thread for each message would cost several times the message. So one waiting rank at a time yields to the polling thread on its core, which
+has the **claim** to poll. That thread looks at the rings and sockets without the engine lock, and takes it for each round. When its rank has something to read, it puts down
+the lock and yields back. Ranks never hold the lock or one of the agent's sockets, so one that stops or dies holds nothing.
+
+| If | Then |
+|---|---|
+| No rank waits or tests | A stand-by thread takes the lock after 0.4 to 1.2 ms, and is the control thread. Commands and arrivals wait until then. So does the acknowledgement of a buffer-only send, unless a flush waits for it: a datagram then wakes that thread. |
+| The polling thread loses its core, or is stuck in a copy | Its claim expires after 200 us. If it loses its core again soon, that core is not borrowed for a while, which doubles up to 500 ms. |
+| Polling has found no operation for 2 ms | Nobody lends until there is one. |
+| Lanes have been busy in the last millisecond | Every waiting rank lends its core, and the polling thread there moves slices in place of the copy worker. A lone message is cut into slices of 128 KB. |
+| Payloads of 32 to 64 KB come in a burst, on a machine of eight cores or more | They take the lanes, so that the other waiting cores move them. |

@@ -61,3 +61,13 @@ These limits came after that table, and their figures are from a busy host.
 ## Open
 
 - `mincore` calls every page of a file resident if the caller may not write that file. A sender can then wait for such a page under its session's lock, which holds up its own rank.
+
+## The design in detail
+
+[The manual](../docs/data-path.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Chunks
+
+Any other long message is announced and matched through the agent. If a thread of the application has made the match, and the sender is waiting in the library, the agent leaves its bytes to the two ranks. It keeps those that it moves faster itself: a buffer-only send, an allocation, and over 4 MB if it has spare cores or the receiver has other operations.
+They pass through the ring in **chunks** of up to 32 KB, so both cores copy at once. An end gives up if a page is not in memory, or if it falls behind the agent's pace. The agent then moves the rest,
+and in either case completes both requests.

@@ -66,3 +66,36 @@ staging for half a second.
 
 A courier at work has two 1 MB pipes, and Linux allows a user 64 MB of them (`fs.pipe-user-pages-soft`). At first they were kept for good, which served only 32 ranks
 on a host. Now a pipe shrinks to a page after 50 ms without use. Past 64 busy ones the rest are staged, and that user's other new pipes are small, unless the limit is raised.
+
+## The design in detail
+
+[The manual](../docs/data-path.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Couriers
+
+Only a thread of the rank can hand its pages to the kernel, or have the kernel copy into them. So for 48 KB or more of a pull,
+a copy worker calls one of the rank's couriers to its own core, and waits while that makes one call on a pipe. The rank never holds a lane's socket.
+
+    sending:    rank's pages --vmsplice--> pipe --splice--> socket      no copy
+    receiving:  socket --splice--> pipe --read--> rank's pages          one copy
+    local:      rank's pages --vmsplice--> pipe --splice--> pipe --read--> rank's pages
+
+Nothing depends on a courier. If it is busy, or hasn't answered in 8 ms, the worker empties the pipe and stages the bytes, and
+the late call finds nothing to touch. Only a read that is in a page fault is waited for, and never at the pipe's lock, where no signal could end the agent.
+`ORRERY_COURIERS=off` does without them, and so does an agent or rank that is refused `splice` or `vmsplice`, or would be killed for them.
+
+Between machines, each end works out a slice's [checksum](../docs/security.md#the-checksum) where the bytes already are. The courier sums the pages that it has just lent or filled, and the
+worker sums what it stages or has mapped. A region may change while it is read, so it is summed from the copy that is sent, and a write is checked before it is stored.
+
+Pages that are **lent** like this are read when they land, which is after the worker has finished with them. Two rules make that safe:
+
+- The send ends only with the receiver's answer, or with the loss of the link, which resets the lanes. One that was dropped 2.5 s ago resets them itself, as a failed collective's does after 750 ms.
+- After such a loss the application may reuse pages that are still on their way. So the receiver **confirms**: once the last slice
+  has landed, it asks whether the send is still open, and only then completes.
+
+Confirming costs a round trip, so only messages of 1 MB or more are lent, on links with a round trip of up to 2 ms. Reads and writes
+are never lent. A courier may receive a read, but a write's slice is staged whole, in case its source dies half way through it.
+
+Within a machine, the slices of an aborted transfer are **recalled**. A lane waits for the memory of one rank at a time, and only the operation at that end waits for the lane's step to end.
+A transfer with a stuck slice is aborted at the next tick after its send has ended or its region has begun to close. So no leave, drop of a send or withdrawal waits for the other rank's page. A stuck slice keeps no pins.
+A write is staged here too, unless both its ends are from the allocator.

@@ -1,7 +1,7 @@
 # Offers in pair rings
 
 **Decision.** A synchronous or long message to a neighbour is offered in the ring within its post, and goes through the agent unless a waiting receive accepts it. An endpoint also gets a ring to itself.
-[The data path](../docs/data-path.md#offers) has the rules, and [brief loans](brief-loans.md#measurements) the figures.
+[The data path](offers-in-rings.md#the-design-in-detail) has the rules, and [brief loans](brief-loans.md#measurements) the figures.
 
 ## The problem
 
@@ -30,3 +30,15 @@ With 64 `MPI_Issend` of 8 B in flight each way, that took each from 8.5 us to 1.
 
 - A receiver that probes before it receives declines every offer.
 - Every byte is copied twice. Open MPI reads the sender's memory once, which [a rank here may not](reading-a-neighbours-region.md).
+
+## The design in detail
+
+[The manual](../docs/data-path.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Offers
+
+A message of up to 512 KB that is synchronous, or too long for its ring, needs its receive. Its post **offers** it in the ring, and waits about as long as the agent would take, or longer while the receiver is in the library. A thread of the receiver accepts it if a receive is waiting whose buffer is writable and in memory.
+One compare-and-swap decides between that and the sender's withdrawal, before any byte of the buffer changes. So the send has either succeeded within its post, or goes through the agent as if nothing had happened.
+
+Over 8 KB, the bytes lie in the sender's pool, which the receiver maps, until the receiver has copied them. A pair whose last offer failed asks before it makes that copy, and tries ever more seldom.
+A collective makes no offer, and a thread that [overlaps](brief-loans.md#the-design-in-detail) only a short one, to a receiver that is in the library. A long message to oneself is copied straight into a waiting receive.

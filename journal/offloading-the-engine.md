@@ -68,3 +68,17 @@ That is 1.3 us for an operation, and the target leaves time for about 0.9 in all
 - Writes and atomics are not offloaded.
 - Where the kernel places the ranks, nothing is.
 - While the engine is saturated, a small message waits longer, and the rank on its core gets a tenth or a quarter of that for 8 ms.
+
+## The design in detail
+
+[The manual](../docs/data-path.md) keeps only the outline of this. The figures are those of wire version 18.
+
+With more than 32 endpoints, a round looks only at those that have had a command or a report in the last 50 to 100 ms. Any other rings its doorbell with its next command.
+
+The engine of a machine with over eight ranks and cores is **saturated** while small operations come at 200,000 a second or more, and never drain. Its rate then counts for more than latency:
+
+- No core is lent to it. The control thread runs it, and moves on only after 8 ms, so that its queues stay in one cache.
+- Up to three copy workers make the copies for remote reads, in batches of up to 256 for a rank. After a slow page, the rest of a batch goes back into the queue.
+  The control thread takes a batch that has waited for 150 us.
+
+`ORRERY_OFFLOAD=off` prevents both, and `always` forces them, for tests.

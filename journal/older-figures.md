@@ -280,3 +280,11 @@ Couriers hand long blocks straight to the kernel, and pack short ones 256 KB at 
 
 **Within a machine** all of this is the same, except that the engine reads its own stream back and a lane is a copy. A small message
 skips the stream if nothing is in front of it, and a busy pair skips the agent.
+
+## Figures that stood among the limits
+
+- in a burst of tens of thousands of small messages, on a link that is faster than the agents, such as loopback, where an older version took 221 to 286 ms for Larkspur's halos on a busy host, against a bound of about 100;
+- on real machines joined by tunnels, where 17 of 94 runs of an older version missed the bound, and none has been made since;
+- A `send` on a [direct connection](../docs/data-path.md#direct-connections) takes about twice as long as a `send_buffered`, as its acknowledgement is a packet of its own. To a receiver that has just begun to compute, it takes 0.5 ms.
+- [results.md](../docs/results.md) has the figures. Bursts of reads and writes of 4 to 32 KB on an `Allocation` take about 1.4 times as long between machines as at commit 895818f, mostly because of the checksum. Within a machine, such writes take about 1.25 times as long.
+- An alltoall of 64 KB between machines takes 1.6 to 2.2 times as long as on Open MPI. The threads of a rank share one lock, so four pairs of threads pass a fifth as many messages as four pairs of ranks. Where a host holds cores back, a stencil on full machines [can take many times as long](the-progress-threads-ticks.md#measurements).

@@ -53,3 +53,16 @@ side and addresses exchanged out of band (`-E`). 40 pass over `tcp`, and of thos
 
 `fi_rdm_tagged_peek` also passes, though in this set-up it hung over `tcp`. `fi_rma_bw` exposes 1 GB on each side,
 so it needs the larger budget too when both sides share one agent.
+
+## The provider's corner cases
+
+[The manual](../docs/provider.md) has the outline of these rules.
+
+`FI_PEEK` blocks until the agent has answered. `fi_writedata` blocks until the target's process has its remote data, which a thread of each target endpoint takes in. An injected message that is lost
+gives no error entry. An injection to a peer that is known to be lost is refused, be it a message, a write or an atomic. So is one to a peer that has closed, once any earlier operation or injection has run into that.
+`fi_close` of an endpoint first delivers the messages, writes and atomics that were injected without a completion, and the sends of up to 8 KB that have neither a context nor a completion, except for sends that must wait for their match. Like a flush, it waits for
+a live receiver that is over its budget. Other unfinished operations are discarded.
+A receive from any source fails once for a loss, unless an operation that named that peer has reported it.
+A peer that was lost stays lost, unless it had neither been inserted nor been heard from when it returned. A receive from any source that such a peer's first message waits for can fail once, if no call was made for 3 s after the return.
+If only one side keeps the other lost, the other's sends to it fail, and so do its receives that name it. Its receives from any source fail once, and its injections are refused, at the latest from one round trip after the first. After `fi_av_insert` of a peer that has returned, an injection gives `-FI_EAGAIN` until that peer's agent has said which it is.
+An endpoint that has inserted an address can't go on under a new agent that lacks the ledger of the old one, as one that starts on demand does. `fi_getname` then gives `-FI_ENETDOWN`: open another endpoint.

@@ -111,3 +111,32 @@ The time to the next step includes 0.25 s in which the leader waits for the lost
 ## What is left
 
 MPI's ULFM calls are not built, and no team of real processes has had more than seven machines.
+
+## The corners of the rules
+
+[The manual](../docs/recovery.md) leaves these details out. They still hold.
+
+- The line counts every rank that has lost its slot since that checkpoint. The time runs from when the loss was noticed until every rank and every copy is in place.
+- With a launcher on each machine, one of them prints the line. [`orrery status`](../docs/inspecting.md) lists the last five recoveries, from anywhere:
+- A spare may destroy its `Team`. If it holds copies, or one lost machine would leave the others no quorum, that revokes the generation at once, and waits up to 5 s to vote for the next. Before the first generation, any process waits as long to vote for that. While a working rank keeps asking for its vote, a spare waits on, up to its `patience`.
+- `too_few_members`: Fewer than `fewest_slots` processes can all reach each other. Two that have lost each other ten times in a row, for longer than `patience` and with no checkpoint between, count as cut. It takes twenty times if the path works between the losses.
+- `no_progress`: Five generations in a row have ended with no fault and no new checkpoint, as when the program itself fails. A lasting cut that a generation avoids is no fault of it. Or the program [keeps crashing](../docs/recovery.md#ranks-that-keep-dying).
+- Once the team has ended for any process, the launchers continue the job's stopped processes every 5 s, so that none holds the job up.
+- From then on, a rank that has failed four times since it last heard from the team is not started again. A program that has outlived its rank's failed wrapper is killed.
+
+### How it works
+
+A generation is a **view** of the team: its members, their slots, who holds whose copies, and the checkpoint to start from. Each view's successor is chosen by
+Paxos among its members, so two sides of a cut can't both have one. A member is a process, not a rank: one that has restarted has forgotten its promises, and votes only in a view that names it.
+Of two machines that can't reach each other, or keep losing each other, only one gets slots. A machine that was left idle gets its work back once the path has mended, if the team is short of slots or copies. No copy is given up to avoid a path that works.
+
+One process **speaks** for each machine, so a generation costs [a few messages for each](one-message-for-each-machine.md). Every process still has its own vote.
+
+A checkpoint is **confirmed** once every holder has its shards, and only then is the one before dropped. Machines form disjoint copysets, so a shard is lost only with a whole set.
+
+`src/team/protocol` has these state machines, without I/O. `simulate_team` runs them under faults, replays any run from its seed, and counts their messages with `--costs`.
+
+## The load on a holder
+
+- A process serves at most `copies` ranks, unless the copies can't be kept apart otherwise. Each of just three machines, for one, needs a copy of every shard, however few processes it has left. So leave room, or have a further machine.
+- A restore is never refused, so after a shrink it may pass the budget for a while. Checkpoints for which the allocator has no room take ordinary memory.

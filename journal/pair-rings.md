@@ -84,3 +84,30 @@ waiting receives under the session's lock, and the timed send waits for that loc
 
 - The agent's shortcut for local messages stays, since sends to oneself, a pair's first messages and overflows still take it.
 - The engine's fuzzer makes `pair` commands, but its host grants no ring.
+
+## The design in detail
+
+[The manual](../docs/data-path.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Pair rings
+
+Once an endpoint has sent 16 messages to one of its machine, or to itself, the agent's `PairBroker` gives the two a ring that only they map. A message of up to a quarter of the ring is copied in,
+and its send has succeeded. The receiver gives it to its matcher. A ring grows with its traffic to 512 KB, within [the receiver's budgets](pair-rings.md#their-memory). One that has grown, and is idle for 2 s, gives way to a busy pair's.
+
+**A ring only ever succeeds.** All else goes through the agent, which has the queues and the errors: a send with a protocol of its own, an [offer](offers-in-rings.md#the-design-in-detail) that is not accepted, and a send that finds the ring
+full for as long as it takes to fill, or for 1 ms if its receiver is in the library. No rings are made while a trace is recorded, if `ORRERY_PROTOCOL` is set, where descriptors are short, or for a receiver that has yet to take many earlier ones.
+
+| To hold | The rings do this |
+|---|---|
+| Order | After a message through the agent, the sender stays off its ring until the receiver has got that one. The receiver reads the ring before each such message. A sender that never pauses waits for that now and then. |
+| No success for a dead receiver | The sender reads the word that the kernel marks when the receiver begins to die. |
+| No message after the news of a loss | The receiver first **seals** the ring, with a compare-and-swap on the word of the next record. So each message has either been read, or goes to the agent. |
+| Progress while the receiver computes | Its progress thread looks at each tick while a ring is busy. |
+| No cost for idle pairs | After 40 ms a ring is **armed** by a mark in that word, and is no longer polled. A sender that finds the mark wakes the receiver through the agent. A thread that sleeps or lends its core arms the rings too. |
+| A stop or a scribble harms nobody else | Nothing is locked. Each side keeps its own position, and a damaged ring is dropped. |
+
+### Their memory
+
+The [rings](../docs/data-path.md#pair-rings) to one endpoint hold 2 MB at most, or a quarter of its budget if that is less. The cap on envelopes limits them too, to 1 MB at 128 ranks a machine.
+A ring takes up to a quarter more memory than it holds, and a page. Twice its capacity is set aside in both budgets, at 256 B for an envelope. The agent takes the rings back when either budget runs short.
+An endpoint's [direct connections](../docs/data-path.md#direct-connections) together count as one ring of 256 KB. Each has two buffers of about 512 KB, which take memory only as far as they are used.

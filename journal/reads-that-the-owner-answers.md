@@ -71,3 +71,14 @@ The last column of each is from a quiet 32-core EPYC virtual machine, and the ot
 - An owner of another machine can't be seen. A reader that waits pays 0.25 ms for finding it busy, and then tries ever more seldom, down to one read in 255.
 - Each answer asks the kernel whether its pages are in memory. The kernel says yes for every page of a file that the owner may not write, so an owner can wait for such a page under its session's lock, as [a sender of chunks](long-messages-through-rings.md#open) can.
 - Puts that carry a request, and long ones, still go through the agents.
+
+## The design in detail
+
+[The manual](../docs/data-path.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Short reads
+
+A read of up to 64 KB may be asked of its owner, in a pair ring or on a direct connection. Any thread of that process that waits in the library copies the bytes from its own region into the answer.
+A read changes nothing, so on any doubt it is simply repeated through the agent, and a late answer is ignored. The doubts are a refusal, as for a bad key or a page that is not in memory, no answer in about 0.25 ms, a cancel and a leave.
+
+An owner is not asked if it is a neighbour that neither waits nor tests, if it has lately failed to answer, if the reader went on computing after its last posts, or if the agent has a core of its own.

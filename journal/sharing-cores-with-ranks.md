@@ -80,3 +80,36 @@ Head starts, first-use timing and prefetching have not been switched off yet.
 
 The mean rank loses 63 to 73 ms, where the prototype's loses 48 to 53. The difference is about the control thread's time: it still matches every halo, for local pairs too, and its
 tables move with it from core to core. The short step suffers most, since the burst of halos is one long round on one rank's core.
+
+## The design in detail
+
+[The manual](../docs/data-path.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Threads
+
+| Process | Thread | Does |
+|---|---|---|
+| agent | control | Holds the **engine lock** and runs the engine, unless a polling thread does, so the core needs no lock of its own. It makes the engine's copies, and hands ready lanes to the copy workers. |
+| agent | polling | One on each core of a machine that has no spare one. It runs the engine or moves slices [while that core's rank waits](../docs/data-path.md#lent-cores). |
+| agent | stand-by | Three sleep, and one of them [takes over](../docs/data-path.md#copies-without-the-engine-lock) if the control thread is stuck in a copy, or no rank lends its core any more. One more is started for each that is stuck. |
+| agent | copy workers | Move the slices of the bulk lanes, and [help a saturated engine](../docs/data-path.md#dense-machines). There is one for each core that the agent may use, but only three at a time, or one for every four cores, interrupt computing ranks. The others get past one that is stuck. |
+| agent | unmapper | Unmaps the arena of a rank that has gone, since freeing it can take seconds. |
+| rank | the application's | Post commands, run the matcher and take reports. |
+| rank | progress thread | Runs the matcher, places payloads and advances composite requests while the application makes no call. It copies without the lock, unless the message is short and its buffer is in memory, so a slow page holds back only the news of that message's sender. |
+| rank | step thread | Advances a collective in the progress thread's place if it has the application's operator or a buffer of 16 MB, since such a step can take long. The post of the first starts it. While it is busy, or if the system refuses it, the progress thread takes those steps. |
+| rank | watchdog | Shows that the process is alive, ends an agent that has gone silent, and attaches to its successor. It lists unmatched messages for `orrery status`, and runs the matcher while the progress thread waits for a page. |
+| rank | couriers | Sleep until a copy worker wants one system call made on the rank's pages. There are eight, or one where the kernel places the agent's threads, or fewer if descriptors or threads are short. |
+| rank | pager | Faults in a page that `/proc/self/mem` can't wait for. The watchdog starts it when the agent first asks. If it is in a fault, it outlives its endpoint. |
+
+A step is as slow as its slowest rank, so it matters whose core pays for the agent's work. `agent::Cores` keeps an account for each core. Work goes to a
+spare core first, then to the core of a rank that is waiting in the library, and then to the core whose rank has lost the least time.
+
+| The machine has | The control thread | Copy workers | A waiting rank |
+|---|---|---|---|
+| Spare cores | Polls on one of them, until 20 ms after its last work. It copies small pieces when no worker is free. | Use computing ranks' cores too, if there are more than four of those for each spare one. | Polls for 20 ms, and offers its core after 1 ms. |
+| A rank on every core | Sleeps, and moves to a cheaper core after 1 to 3 ms of work. | Use every core but the one that runs the engine, in turn. Of two cores they use both, while the engine needs under a fifth of its own. | Polls for 20 ms, and lends or offers its core after 2 us. One that watches a short cut [lends it only briefly](brief-loans.md#the-design-in-detail). |
+| Any other layout | Sleeps, and the kernel places it. | Are six, which the kernel places. | Sleeps, but polls for 50 us first while pair rings carry all its traffic. |
+
+A control thread that sleeps wakes for each arrival while the load is light. Under load it serves everything in one round every 80 to 400 us, unless a rank is waiting.
+
+- No call is needed for an operation to advance. A waiting thread spins, yielding its core, for 20 ms if the agent has

@@ -60,3 +60,25 @@ A layout in the peer's region costs one access for each block. Sending the layou
 
 The aim has not been judged on a quiet host, or with eight or more cores a machine. `bench/compare --experiments strided` does that. In the first version's single runs on four cores, blocks of 8 B took 0.43 and 0.89 of Open MPI's time
 on one and on two machines, and blocks of 256 B took 1.17 and 1.12. A later comparison of three runs was void, since the host's load changed Open MPI's own time fifteenfold.
+
+## Memory, and lists of accesses
+
+[The manual](../docs/strided.md) keeps only the outline of this.
+
+- A list keeps about 4,096 accesses and 16 MB of writes in flight, with at least one for each peer, and the progress thread posts the rest. A long write goes in pieces, after a round trip that checks its bounds.
+
+### Memory and speed
+
+No copy of the whole message is made, except by a buffer-only send or of one that fits the send pool.
+
+| For each | Extra memory |
+|---|---|
+| Block of a list | 16 B, and up to 80 B while the first receive checks for overlap. Strides that interleave are checked the same way, row by row. |
+| Unfinished request | 160 B |
+| Item of `read_many` or `write_many` | 40 B |
+| Courier that has packed | 256 KB. An endpoint has up to eight. |
+| Lane that is receiving short blocks | One slice of up to 4 MB, in the agent |
+
+Blocks of 4 KB or more on average move as a plain buffer does. Shorter ones are packed by the rank's couriers, on several cores at once.
+Without couriers, the agent copies them one by one, which is many times slower for blocks of a few words.
+`orrery bench strided` [times a message of 256 MB](../docs/benchmarks.md).

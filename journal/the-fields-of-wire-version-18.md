@@ -709,3 +709,119 @@ They are ordinary messages in the group's context plus 2^31. `src/core/collectiv
 |---|---|
 | Tag | 56 of the group's fingerprint, 6 of the collective's kind, which receives ignore, and 2 of the stream |
 | Immediate | 4 of the kind, 1 for blocks that vary, 19 of the root (in an allreduce 10 of zero, 1 that says that floating-point modes differ, and 8 of the sender's modes), 8 of the element and reduction, and a digest of 32 of the lengths |
+
+## The rules in detail
+
+[The manual](../docs/wire.md) keeps only the outline of this. The figures are those of wire version 18.
+
+### Names
+
+A **card** names one start of one agent. All starts of one machine are in an order that every machine agrees on, and a machine only ever moves up that order. That spares a restart the wait for the old lease, and keeps a zombie out.
+The order rests on the **job's age,** which is the longest that any machine has counted on its monotonic clock, so it needs no disk and no common clock.
+
+An endpoint is a **slot** on a machine. Its **generation** counts the processes that had the slot before, and its **life** counts stops as well as restarts. A frame for another life is refused, so nothing reaches an endpoint that its sender has given up.
+The slot of a further endpoint that has left may be given out again. Such a new **tenure** is nobody's successor.
+
+Where an agent has several engines, each is a machine of its own on the wire, at a port of its own (`engine_map.hpp`). Launchers list whole machines.
+
+### The handshake
+
+Every connection and datagram carries a **proof** of the job's secret: keyed BLAKE2b over a phrase that names its purpose, and over the bytes concerned. After the handshake a connection is neither encrypted nor authenticated ([security.md](../docs/security.md)).
+
+- Both sides give a fresh nonce, so a recording is useless. The dialler checks the acceptor's proof before it says who it is.
+- That proof covers a **binding,** which doesn't travel: the acceptor's address, and its incarnation or the dialler's address. So an impostor can't pass on a member's answer.
+- The first message's length and first 8 bytes are the same in every version. The acceptor answers even a wrong version, so that the dialler can name both.
+- Only the agent with the lower incarnation dials a control connection, so two never race. The other asks for it in a heartbeat.
+- A **knock** is a handshake in one segment of full size, which only shows that a path is open.
+
+### The control stream
+
+A stream is frames, back to back. A **position** counts its bytes, and never starts again. The writer keeps bytes until they are acknowledged, and a new connection resumes where the reader was, so a reset loses and repeats nothing.
+A **sequence number** names an envelope or an access by the position just past it, and quoting one acknowledges all that came before.
+
+    eager                   rendezvous                     declined                  small read
+    envelope, bytes -->     envelope -->                   envelope, bytes -->       access -->
+    <-- acknowledgement     <-- acknowledgement            <-- NACK                  <-- finish, bytes
+                               (the receive matches)          (the receive matches)
+                            <-- fetch, fetch, ...          <-- fetch
+                            slices, on lanes ==>           data, bytes -->
+                            <-- finish                     <-- finish
+
+A large write is a rendezvous that starts with an access. A large read is only fetches and slices.
+
+- **Order.** Eager messages and requests to send are the same frame in the same stream, and that alone keeps them in order. News of an endpoint's end is in the stream too, behind all that it sent.
+- **Effect.** All up to an acknowledged position has taken effect, unless a NACK or a finish has said otherwise. A NACK that declines or holds an envelope comes before any acknowledgement that covers it.
+- **Epochs.** A link's epoch rises when either side gives the other up, and hearing a higher one ends one's own. Messages past the last acknowledgement that their sender saw are then dropped, as it has reported them failed. A malformed frame ends the epoch, and harms no other link.
+- **Rosters.** Each epoch starts with the state of the speaker's endpoints. Nothing is addressed to a machine before that has come, so every frame names a life that its sender has heard of.
+- **Nothing large is sent unasked.** The receiver fetches slice by slice. A slice's number is never used twice, so a late one can't land in another transfer. The source keeps no state, so a lost slice is just asked for again.
+- **Lent pages.** A source lends its pages to the kernel only if the receiver will confirm the transfer. The confirmation is refused if the send has ended, as the pages may have been reused on their way.
+- **Keys are random,** and mean nothing to a successor. Addresses never travel. A fetch tells how far its transfer reaches, so one that is out of bounds fails before any byte is written.
+- **Flow control is by receiving endpoint,** so one flooded rank stops no other. At its cap on envelopes, the receiver sends its receives' patterns, and the sender picks the oldest message that each accepts ([flow-control.md](keeping-the-deadline.md#flow-control-in-detail)).
+
+A control stream, launchers' messages and an agent's replies travel in **records,** each checked before any of it is used. A stream's checksums start from its handshake's nonces and count the records, so that none can be lost, repeated or taken from another stream.
+A bad one breaks the connection, and the ordinary resumption repairs the damage.
+
+### Bulk lanes
+
+The source of the bytes dials. A lane carries slices one way, in any order, and never sees a tag.
+
+- A slice's header has a checksum of its own, so that a damaged one chooses no buffer. A slice that nobody expects is thrown away, and one with the wrong remote key breaks the lane.
+- A slice whose source turns out to be unreadable is padded to its end, and its trailer says so. A write's slice is held back until that trailer has come, so no padding reaches a region.
+- Lanes belong to one control connection. If any breaks, all are closed, and the missing slices are fetched again.
+- Under [verbs](../docs/verbs.md) a lane is a queue pair, and the target reads what the source offers. So no peer holds a key that writes.
+
+### Heartbeats
+
+Liveness has its own datagrams, because TCP backs off after a cut for longer than a lease can wait. A heartbeat may be lost, repeated or replayed, and says nothing that does harm when it is old.
+
+- A lease runs from the stamp that a pong echoes, so it proves both directions, and a delayed pong gains nothing. A new card is believed only once it has echoed a fresh challenge.
+- A pong lists the endpoints that have lately died or stopped. The stream brings the same news in its order. If that doesn't come in time, the receiver **evicts** the endpoint, and refuses its later frames.
+- A **notice** only ever asks a machine to look for itself. Nobody is given up on another's word. An overdue one with no hops left, from an engine of the same agent, asks for a look at all engines of its subject.
+- In a large job under many failures, agents **gossip** tables of when each machine last answered anybody. For a machine that is no neighbour and has no link, a fresh entry is as good as a lease.
+- Heartbeats also spread the order to stop, a team's fate, and how many machines have finished. Agents exit when that is all of them.
+
+[failures.md](../docs/failures.md) has the timing.
+
+### Between a rank and its agent
+
+An endpoint attaches on a local socket, which then stays open so that each side notices the other's end. The two share a **channel** with a ring each way.
+
+- A record's length is stored last, so a rank that dies mid-write leaves no half record.
+- The agent trusts nothing in the channel, and ends the session of a rank that sends a malformed command. Each command with a request number gets exactly one completion.
+- News of a peer comes before the completions that it fails. An acknowledgement quotes the news's serial, so an old one can't cover a new loss.
+- The rank matches, and the agent admits messages and decides who is lost. A **ticket** names a send that waits, under the agent's keyed hash. So the agent keeps nothing for such a send, and ignores a ticket that is stale or another rank's.
+- Credit returns through counts in the channel, which the agent forces into the possible range.
+- A strided buffer has a **packed address** (`layout.hpp`). The agent reads its layout from the rank for each copy, and no layout crosses the network.
+
+### Between an agent and its successor
+
+Unless an agent's death stops the job, its launcher keeps a memory file, the **ledger** (`ledger.hpp`), and hands it to each agent that it starts. It has a line for each machine and endpoint that is not as the job's table implies.
+An agent writes a line before it acts on it. One that can't seals the file, and then none takes its place.
+
+### Between launchers
+
+Each launcher sends machine 0 its card and its number of ranks, and gets the job's table back. Later messages carry PMIx fences, failures, the order to stop and the verdict. None starts a process.
+Messages are kept until they are acknowledged, and repeated on the next connection.
+
+### The messages of collectives
+
+They are ordinary messages in the group's context plus 2^31. The tag has the group's fingerprint, and the immediate data a digest of the call's arguments, by which members notice that they disagree (`src/core/collective/signature.hpp`).
+
+### Who owns a buffer
+
+A buffer is Orrery's from the post to the completion, whether that is a success, a failure or a cancellation. What matters is
+what a completion waits for.
+
+| Memory | Who may touch it meanwhile | The completion waits for |
+|---|---|---|
+| A send's or write's buffer | The control thread and copy workers read it, perhaps twice. Even after a copy went into the ring, as the receiver may decline it. | The acknowledgement or finish, or the loss of the peer; then for every slice that was given to a lane. Lent pages are read by the kernel too, until they land. |
+| A buffer-only send's | Nobody. The library has its own copy. | Nothing. |
+| A receive's or read's | The control thread, copy workers, the courier, and whichever thread of the rank takes reports. Its contents are undefined. | Every slice to have landed or been refused, or its lane to be closed; then for a payload in the ring to be placed. |
+| A region | The agent, for whoever has the key, from `expose` until `withdraw` returns. The owner may use it too. | Slices in flight. New accesses fail at once. |
+| An unexpected payload | The matcher's own copy, within the rank's budget. | |
+| Unacknowledged frames | The sending agent's own copy, within a window. | |
+
+Four rules close the remaining gaps. A copy worker disarms the errand and leaves the courier's pipe empty, so a late `take` gets nothing.
+A sum that the courier has begun can't be disarmed, so the library completes that request only after it, or after 50 ms if the request has failed.
+Closing a lane waits out a worker's turn, so no copy outlives its connection. And a rank fails
+its requests for a silent agent only after killing it, seeing it exit and joining its own courier, since either could wake inside a copy.

@@ -107,3 +107,12 @@ These were later timed on a quiet 32-core machine, in six alternating runs of `s
 | [Chunks](long-messages-through-rings.md) for a buffer-only send: 1 MB one way, us | 250 (182 to 359) | 260 (188 to 299) | 254 (203 to 299) |
 
 The longer wait is a real gain, and only its cost to the step is still unmeasured. The commit "core, rank: try chunks for buffer-only sends, and more patience with a full ring" has the last two.
+
+## The design in detail
+
+[The manual](../docs/architecture.md) keeps only the outline of this. The figures are those of wire version 18.
+
+- The copy goes into the rank's **send pool**, which the agent maps too. A handler for SIGSEGV and SIGBUS turns a bad buffer into an error. If the receiver isn't looking, its progress thread is woken after 4 ms.
+- That thread also gets any payload of over 8 KB whose buffer has a page that is not in memory, so that no application thread waits for one.
+- **Rendezvous.** A large message's envelope goes alone, as a request to send. If a receive may be waiting for it, the progress thread is woken within 0.2 ms.
+- Couriers hand long blocks straight to the kernel, and pack short ones 256 KB at a time. If they are absent or late, the agent copies block by block.

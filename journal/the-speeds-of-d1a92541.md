@@ -46,7 +46,7 @@ The roofline over TCP in the full setting is a ratio of 1.06, by arithmetic.
 | Dense: ratio | 1.113 (1.111 to 1.119) | 1.10 | no |
 | Dense and full: ratio | 1.177 (1.173 to 1.193) | 1.18 | yes, within the noise |
 | Ratio at p99, over 300 steps | not measured | 1.25 full, 1.05 reference | unknown |
-| Late transfers in [`orrery bench deadline`](../docs/deadline.md) | not measured | none | unknown |
+| Late transfers in [`orrery bench deadline`](../docs/benchmarks.md#the-deadline) | not measured | none | unknown |
 
 ## Ranks that wait for their messages
 

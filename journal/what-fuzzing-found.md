@@ -49,3 +49,23 @@ three turns of the agent with no wait. With each `pread` delayed by 30 ms, it fa
 
 The agent passed on a rank's `SearchFrame` without checking its first byte. So a rank that scribbled on that command could put any kind of frame into a stream, which aborted its own agent.
 `fuzz.engine` reached that once its choices had changed, and only in the preset `address`. Such a command now fails that rank alone.
+
+## The targets
+
+| Target in `tests/fuzz` | Its input | What must hold, beyond no crash |
+|---|---|---|
+| `handshake` | Someone in the middle, who splits, changes and reflects | Neither side accepts a byte that the other didn't send. |
+| `datagram` | Changed copies of a real datagram | Only the real one is accepted. |
+| `scrape` | Callers at the metrics port | An honest one is still answered. |
+| `engine` | Commands, keys, addresses, greetings, beats, frames and slice events, interleaved with deaths, stops and time | Only memory that is posted or exposed is touched, within its rights. A request completes once. Afterwards all operations end, all budgets return to zero, and a new endpoint is served. |
+| `lane` | Bulk connections, with and without checksums | Only expected slices are written. A write that fails stores nothing. With checksums, no slice succeeds with a damaged byte. |
+| `pair` | Every byte of a pair ring, between honest messages | Another sender's messages still arrive, and what is kept stays within what the agent has set aside. |
+| `direct` | The records of a direct connection, with and without sound checksums | Each send ends or is repeated exactly once, and what is kept stays within what the agent has set aside. |
+| `session` | An attach packet and its descriptors, then every word of the shared channel | Only a holder of the secret gets in. A neighbour's messages still arrive. |
+| `table` | The job's table, and a snapshot | What is accepted encodes the same, and an engine runs on it. |
+| `text` | Settings and network addresses | What is accepted reads back as printed. |
+
+The `engine` target makes inputs that are valid, quoting the sequence numbers, slices and keys that the real engine has just used, and then
+spoils some. The launchers' messages to each other after the handshake, and the libfabric provider's arguments, have no target.
+
+In the other presets, `ctest -L fuzz` runs each target on a fixed series of generated inputs, and `NAME_fuzzer 1000000` runs more of them.

@@ -72,3 +72,21 @@ The medians of the Larkspur steps show no cost, but the runs differ by far more 
 - **A slower core** looks like more work. It would take a probe of fixed work.
 - **A fault that most ranks share** is the typical state.
 - **Stolen time at a machine whose ranks sleep,** unless the hypervisor counts it. That rule has only a unit test, since a hypervisor can't be staged here.
+
+## The thresholds of `orrery status`
+
+[The manual](../docs/inspecting.md) leaves these details out. They still hold.
+
+A rank is named if it waits less than the typical rank by a tenth of the time. What slows all ranks alike, or most of them, accuses nobody.
+
+| `cause` | Evidence |
+|---|---|
+| `stolen_time` | A hypervisor, or processes that are not the job's, explain half of the rank's lag. Or the host takes a quarter more of a machine's time than of the typical machine's. |
+| `interrupts` | Those on the rank's core explain half of its lag. |
+| `more_work` | Neither does, and the lag is 15% of the time or more. A slower core, and time spent on a disk or asleep, look the same. |
+| `link` | The machine's ranks wait for transfers that move at under a third of the typical rate, or for round trips that are three times as long. It takes three machines to tell. |
+| `network` | No machine stands out, but a link holds ranks up for 40% of the time. |
+
+With `--json` these are the list `laggards`, whose `fault_of_machine` is false for `more_work` and `network`. Each of `ranks` has its share of `waiting`, and those of its other time that were `stolen` or went to `interrupts`.
+
+Only a process's main thread is measured, in blocking calls and in loops of tests. A link's rate is seen only in what passes through the agents, and not on [direct connections](../docs/data-path.md).

@@ -3,7 +3,7 @@
 **How it showed.** A rank's write was stuck for 2 s in a page of its target, and the writer died or left. The target's broadcast failed after 0.3 s with `group_broken`, and named the writer.
 The target repaired a word of its region, and the store then replaced it. That happened in 8 of the 24 ways to choose the target, the writer and its end among four ranks: wherever the target waited for a third rank.
 
-The contract fences only a resumption, and `group_broken` can name a member that lives. But [docs/limits.md](../../../docs/limits.md#slow-memory) says that the target hears nothing of that origin's end before the store, and [the API](../../../docs/api.md#collectives) lets it recover by leaving the named member out.
+The contract fences only a resumption, and `group_broken` can name a member that lives. But [docs/limits.md](../../../docs/limits.md#slow-memory) says that the target hears nothing of that origin's end before the store, and [the API](../../../docs/collectives.md) lets it recover by leaving the named member out.
 
 **Found by.** A tester of holdups, from a remark in [an earlier page](../memory/leavers-failed-receive-passes-its-stuck-write.md).
 
