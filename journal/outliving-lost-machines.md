@@ -117,7 +117,7 @@ MPI's ULFM calls are not built, and no team of real processes has had more than 
 [The manual](../docs/recovery.md) leaves these details out. They still hold.
 
 - The line counts every rank that has lost its slot since that checkpoint. The time runs from when the loss was noticed until every rank and every copy is in place.
-- With a launcher on each machine, one of them prints the line. [`orrery status`](../docs/inspecting.md) lists the last five recoveries, from anywhere:
+- With a launcher on each machine, one of them prints the line.
 - A spare may destroy its `Team`. If it holds copies, or one lost machine would leave the others no quorum, that revokes the generation at once, and waits up to 5 s to vote for the next. Before the first generation, any process waits as long to vote for that. While a working rank keeps asking for its vote, a spare waits on, up to its `patience`.
 - `too_few_members`: Fewer than `fewest_slots` processes can all reach each other. Two that have lost each other ten times in a row, for longer than `patience` and with no checkpoint between, count as cut. It takes twenty times if the path works between the losses.
 - `no_progress`: Five generations in a row have ended with no fault and no new checkpoint, as when the program itself fails. A lasting cut that a generation avoids is no fault of it. Or the program [keeps crashing](../docs/recovery.md#ranks-that-keep-dying).

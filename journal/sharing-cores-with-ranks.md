@@ -112,4 +112,4 @@ spare core first, then to the core of a rank that is waiting in the library, and
 
 A control thread that sleeps wakes for each arrival while the load is light. Under load it serves everything in one round every 80 to 400 us, unless a rank is waiting.
 
-- No call is needed for an operation to advance. A waiting thread spins, yielding its core, for 20 ms if the agent has
+- No call is needed for an operation to advance. A waiting thread spins, yielding its core, as that table says. It sleeps sooner if the agent wants its core for a large transfer.

@@ -33,7 +33,7 @@ These were moved out of [the manual](../docs/launcher.md), in its order, to keep
 - Machines that have rejoined find each other through the other agents, or else by UDP multicast (239.255.0.0/16 or ff15::/16, ports 24576 to 32767, across no router). Where neither works, `--rejoin` one through the other.
 - Each simulated machine gets `--cores-per-machine` of the cores that the launcher may use, by default an equal share: 10 for three machines on 32 cores. A core is a physical one with all its threads if there are enough of those for the ranks, and else one thread, with no physical core left idle.
 - Ranks are spread evenly over the NUMA nodes, in the order of their numbers. Under a control group's quota of processor time, a machine uses only the spare cores that the quota pays for.
-- as many: one core each. The thread that joins, and those that it starts later, become five steps nicer (ten on a machine of 16 cores or more), unless `ORRERY_GIVE_WAY=off` all of the machine's. It takes equal time from each rank, and first from those that wait
+- On a machine with as many cores as ranks, the thread that joins, and those that it starts later, become five steps nicer (ten on a machine of 16 cores or more), unless `ORRERY_GIVE_WAY=off`. The agent takes equal time from each rank, and first from those that wait.
 - **Ranks change cores** if one core loses at least 6% more of its time than another, as to a network card or a hypervisor, so that no rank pays for that alone. They stay within a NUMA node, and a calm machine has no moves.
 - A wrapper must pass on the rank's environment and leave it its user and the loopback interface. Behind `env -i`, `sudo` or `unshare -n`, an MPI library would take each rank for a job of its own. The launcher looks for such a process from one of its own, `singleton-watch`, kills it if it may, and stops the job with the reason, under any policy. [limits.md](../docs/limits.md) says which processes it can't see.
 - The library looks for `orrery-agent` in the `bin` folder beside its own, then on the `PATH`. `ORRERY_AGENT` overrules both.

@@ -104,7 +104,7 @@ about itself too, and acknowledges them like any others.
 ## Collectives
 
 - **A sparse exchange** is for when receivers don't know who sends or how much. A member lists its parcels, and gets a vector with those that were addressed to it, in the order of their sources, and for each source in the order in which that listed them. It costs two barriers, and two messages for each parcel. The vector must be empty at the start, and is empty after a failure.
-- `start_scan`, `start_exclusive_scan`: Those of the ranks up to its own, or before it. The latter leaves the result of rank 0 as it is, and that may be null. yes
+- `start_scan`, `start_exclusive_scan`: Those of the ranks up to its own, or before it. The latter leaves the result of rank 0 as it is, and that may be null.
 - `split` and `duplicate` take their contexts from 0x70000000 to 0x7dffffff, so a program that uses them picks none of those by hand.
 - All arithmetic uses the floating-point modes that the starting thread had at the start. If those differ among the members of an allreduce, it takes twice as long, and all get one member's result for each value.
 
