@@ -27,6 +27,9 @@ PRESETS ?= release address thread
 PURE = ^(core|progress|sim|wire)$$
 # The others start several processes each, and the presets are tested side by side.
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
+# ThreadSanitizer's take longest, and Open MPI 5's are few, so the first get some of the others' share.
+process-tests-thread: TEST_JOBS = $(shell echo $$(( (3 * $(JOBS) + 15) / 16 )))
+open-mpi-5-tests: TEST_JOBS = $(shell echo $$(( ($(JOBS) + 15) / 16 )))
 FUZZ_SECONDS ?= 60
 FUZZERS ?= $(patsubst tests/fuzz/%_fuzzer.cpp,%,$(wildcard tests/fuzz/*_fuzzer.cpp))
 FILES ?= $(CURDIR)/(src|bench|examples)/

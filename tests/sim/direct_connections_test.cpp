@@ -46,7 +46,7 @@ TEST(Simulation, BugsThatArePlantedInDirectConnectionsAreCaught) {
   using enum Direct::Bug;
   for (const Direct::Bug bug :
        {hides_taken, hides_confirmed, ignores_fence, loses_repeat, passes_early, hides_repeat,
-        skips_checksum, never_ticks, hides_kept}) {
+        skips_checksum, skips_gathered_checksum, never_ticks, hides_kept}) {
     EXPECT_THAT(first_violation(bug), testing::StartsWith("promise")) << static_cast<int>(bug);
   }
 }

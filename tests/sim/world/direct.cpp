@@ -163,7 +163,10 @@ void Direct::on_segment(const SocketHandle& socket, const Segment& segment) {
 
 void Direct::damage(std::vector<std::byte>& bytes, ByteView head) {
   bytes[world_.random().below(bytes.size())] ^= std::byte{1} << world_.random().below(8);
-  if (world_.direct_bug != Bug::skips_checksum || head.size() < sizeof(wire::DirectRecord)) return;
+  if (head.size() < sizeof(wire::DirectRecord)) return;
+  const bool is_gathered = head.size() > sizeof(wire::DirectRecord);
+  if (world_.direct_bug != (is_gathered ? Bug::skips_gathered_checksum : Bug::skips_checksum))
+    return;
   auto record = take<wire::DirectRecord>(head).value();
   if (record.length > bytes.size() - sizeof(record)) return;
   // A CRC changes by the same bits whatever it has started from.
