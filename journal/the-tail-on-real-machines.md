@@ -107,3 +107,12 @@ The first change came after 12 s. Six pauses took 0.94 to 1.83 s, of which the t
 
 The fault job `teams/stolen-cores-that-ranks-share` stages crowded spares on one host. It holds on a quiet one. On a host full of builds it failed twice, and `orrery status` then put the robbed machine's lag down to more work.
 The likely reason is that ranks which queue behind each other look robbed on every machine, once other programs run there too.
+
+## The last run on 500 machines
+
+These questions were written down before the machines were borrowed. Each needs the job's real size, so the cluster is again 500 machines of 2 cores.
+
+| Question | Why one host can't answer it |
+|---|---|
+| Where does the step's time go in the final code, and is it quicker than 39119017's on the same machines in the same minutes? | The two earlier runs had different hosts, so they showed no gain. |
+| Does a team of 440 machines, at full traffic, outlive a tenth that freeze at once? How long is the pause, and does the job end with the status 0? | Only one machine has been lost at this size. One host can't run 4,000 ranks under load. |
