@@ -21,7 +21,8 @@ class Direct final : core::DirectHost, core::DirectSockets, Station {
     loses_repeat,
     passes_early,    ///< The endpoint takes the agent to have passed on one message more.
     hides_repeat,    ///< The agent takes a repeat for a message that only it has had.
-    skips_checksum,  ///< A damaged payload that is written apart from its header gets a fitting sum.
+    skips_checksum,  ///< A damaged payload that is written apart from its header gets a fitting
+                     ///< sum.
     skips_gathered_checksum,  ///< So does a short one, which is gathered behind its header.
     never_ticks,
     /// The agent can't see what is kept. The other bugs imply this one, or its repeats would make
