@@ -41,7 +41,7 @@ def some_of(candidates, default, **groups):
 
 def parse_options():
     parser = argparse.ArgumentParser(prog="bench/compare", description=__doc__)
-    present = [c for c in CONTENDERS if c.name != "baseline" or BASELINE_VARIABLE in os.environ]
+    present = [c for c in CONTENDERS if "baseline" not in c.name or BASELINE_VARIABLE in os.environ]
     peers = [contender for contender in present if contender.peer]
     groups = {"small": SMALL, "variations": VARIATIONS, "waiting": WAITING, "strided": STRIDED}
     groups |= {"one-way": ONE_WAY, "rates": RATES, "stencils": STENCILS, "collectives": COLLECTIVES}

@@ -89,6 +89,14 @@ def start_mpi_over_orrery(layout: Layout, arguments: Words) -> Words:
     return [*orrery_run(layout), *mpi_program("openmpi", arguments)]
 
 
+def baseline_run(layout: Layout) -> Words:
+    return [os.environ[BASELINE_VARIABLE], *orrery_run(layout)[1:]]
+
+
+def start_mpi_over_baseline(layout: Layout, arguments: Words) -> Words:
+    return [*baseline_run(layout), *mpi_program("openmpi", arguments)]
+
+
 def openmpi_run(layout: Layout) -> Words:
     parameters = {
         "pml": "ob1",
@@ -164,6 +172,7 @@ CONTENDERS = [
     ),
     Contender("mpi-over-orrery", "MPI over Orrery", start_mpi_over_orrery, peer=False),
     Contender("baseline", "Baseline", start_baseline, peer=False),
+    Contender("mpi-over-baseline", "MPI over the baseline", start_mpi_over_baseline, peer=False),
     *peer_family("openmpi", "Open MPI", start_openmpi, "OMPI_MCA_btl_tcp_progress_thread"),
     *peer_family("mpich", "MPICH", start_mpich, "MPIR_CVAR_ASYNC_PROGRESS"),
 ]

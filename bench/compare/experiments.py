@@ -38,7 +38,7 @@ class Experiment:
             computes = self.arguments[0] in ("larkspur", "read", "busy-read")
             return bool(self.rivals) and (computes or not contender.testsome)
         # Open MPI can't sleep or use Orrery's allocator, and a plain socket needs no library.
-        return contender.name != "mpi-over-orrery" or self.name not in NOT_FOR_MPI
+        return not contender.name.startswith("mpi-over-") or self.name not in NOT_FOR_MPI
 
 
 ANY_TRANSPORT = (0, math.inf)
@@ -47,6 +47,8 @@ NOT_OVER_TCP = (0, 0)
 MOSTLY_OVER_TCP = (2 / 3, math.inf)
 STEPS = ["larkspur", "--each-step"]
 SHORT_STEPS = [*STEPS, "--compute-ms", 10, "--scale", 0.025]
+# At 2 x 16, each agent then has the operations of 128 ranks.
+BUSY_STEPS = [*STEPS, "--halos", 240000, "--reads", 160000, "--chains", 64, "--scale", 0.1]
 # Ranks and agents that share their cores sleep instead of polling, which sets polling apart.
 SLEEPING_BLOCK = ["block", "--bind", "machine"]
 NOT_FOR_MPI = ("block-cpu", "allocator-cpu", "tcp")
@@ -150,6 +152,10 @@ USUAL = [
     *WAITING,
     *COLLECTIVES,
     *VARIATIONS,
+]
+FURTHER["crowded"] = [
+    Experiment("dense-full", DENSE_FULL, STEPS, MOSTLY_OVER_TCP, WITHOUT_THREADS),
+    Experiment("dense-heavy", DENSE_FULL, BUSY_STEPS, MOSTLY_OVER_TCP, WITHOUT_THREADS),
 ]
 ON_REQUEST = [each for group in FURTHER.values() for each in group]
 EXPERIMENTS = USUAL + ON_REQUEST

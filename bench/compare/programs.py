@@ -14,7 +14,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from contenders import BUILD, HERE, Layout, Words, openmpi_run, orrery_run, placement
+from contenders import BASELINE_VARIABLE, BUILD, HERE, Layout, Words, baseline_run, openmpi_run, orrery_run, placement
 from runner import EXIT_STATUS, sandboxed, watch
 
 INPUTS = HERE.parent / "programs"
@@ -108,6 +108,8 @@ def compare(program: Program, layout: Layout, options: argparse.Namespace) -> fl
         "orrery": orrery_run(layout),
         "openmpi": ["env", *placement(layout, False), *openmpi_run(layout), *BIND],
     }
+    if BASELINE_VARIABLE in os.environ:
+        launchers["baseline"] = baseline_run(layout)
     times: dict[str, list[float]] = {name: [] for name in launchers}
     for turn in range(1, options.runs + 1):
         answers = {}
@@ -119,6 +121,8 @@ def compare(program: Program, layout: Layout, options: argparse.Namespace) -> fl
             sys.exit(f"The answers of {program.name} differ: {answers}")
     ratio = statistics.median(times["orrery"]) / statistics.median(times["openmpi"])
     cells = [folder.name, spread(times["orrery"]), spread(times["openmpi"]), f"{ratio:.2f}"]
+    if "baseline" in times:
+        cells.append(spread(times["baseline"]))
     print("|", " | ".join(cells), "|", flush=True)
     return ratio
 
@@ -147,7 +151,10 @@ def main() -> None:
         sys.exit(f"That needs {needed} cores. Choose smaller --layouts.")
 
     os.environ.update(ENVIRONMENT)
-    print("| Program | Over Orrery, s | Open MPI, s | Ratio |\n|---|---|---|---|", flush=True)
+    titles = ["Program", "Over Orrery, s", "Open MPI, s", "Ratio"]
+    if BASELINE_VARIABLE in os.environ:
+        titles.append("Over the baseline, s")
+    print("|", " | ".join(titles), "|\n" + "|---" * len(titles) + "|", flush=True)
     for layout in options.layouts:
         ratios = [compare(program, layout, options) for program in chosen]
         print(f"| Geometric mean | | | {statistics.geometric_mean(ratios):.2f} |")
