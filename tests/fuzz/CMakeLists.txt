@@ -1,6 +1,6 @@
 add_library(fuzz_rig STATIC checking_host.cpp forge.cpp rig.cpp)
 target_include_directories(fuzz_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(fuzz_rig PUBLIC orrery_agent)
+target_link_libraries(fuzz_rig PUBLIC orrery_agent orrery_bypass)
 
 orrery_tests(fuzz fuzz_rig)
 
