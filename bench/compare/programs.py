@@ -22,7 +22,7 @@ PACKAGES = "openfoam gromacs quantum-espresso quantum-espresso-data lammps"
 ENVIRONMENT = {"OMP_NUM_THREADS": "1", "WM_PROJECT_DIR": "/usr/share/openfoam"}
 ENVIRONMENT |= {"GMX_MAXBACKUP": "-1"}
 # These programs don't bind themselves to the cores that rank.sh names.
-BIND = ["sh", "-c", 'exec taskset --cpu-list "$BENCH_RANK_CORES" "$@"', "sh"]
+BIND = ["bash", "-c", 'exec taskset --cpu-list "${BENCH_RANK_CORES// /,}" "$@"', "sh"]
 
 
 @dataclass(frozen=True)
