@@ -153,6 +153,7 @@ check-layers: packages
 
 check-lists: packages
 	@/usr/bin/python3 tools/list_bugs.py --check
+	@/usr/bin/python3 tools/check_links.py
 
 lint: configure-lint
 	@tools/lint.sh build/lint '$(FILES)' $(JOBS)

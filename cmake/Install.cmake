@@ -11,6 +11,8 @@ install(DIRECTORY include/ TYPE INCLUDE)
 set(documents ${CMAKE_INSTALL_DATAROOTDIR}/doc/orrery)
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md LICENSE DESTINATION ${documents})
 install(DIRECTORY docs examples DESTINATION ${documents} PATTERN CMakeLists.txt EXCLUDE)
+# The manual's links to the known bugs lead here.
+install(FILES tests/cases/open-bugs.md DESTINATION ${documents}/tests/cases)
 
 # find_package(Orrery). Versions are compatible as long as the library's soname stays.
 install(EXPORT OrreryTargets NAMESPACE Orrery:: DESTINATION lib/cmake/Orrery)

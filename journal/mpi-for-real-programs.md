@@ -61,7 +61,7 @@ With direct connections every small figure was near the peer's, and yet the prog
 
 ## The default, and what is still slower
 
-[The programs' medians](../docs/results.md#mpi-programs) were then at most 1.06 of the peer's, so Orrery became the default. One pair of runs of Quantum ESPRESSO at 3x8 gave 1.48, while the host held cores back. Whether Orrery suffers more from that was not examined.
+[The programs' medians](../docs/results.md#real-programs) were then at most 1.06 of the peer's, so Orrery became the default. One pair of runs of Quantum ESPRESSO at 3x8 gave 1.48, while the host held cores back. Whether Orrery suffers more from that was not examined.
 A script may load another Open MPI, which the launcher can't see. So there it names no component, and Orrery's choose themselves if they fit.
 
 Single runs on the same 32 cores, with nothing beside them:

@@ -4,7 +4,7 @@
 # Found by: the independent test of the last fixes to teams and to matching without memory, by a model.
 # Kind: hang
 # Takes: one ordinary fault, in a program that counts on buffering above 64 KB
-# Promise: docs/flow-control.md: a payload that finds no room in the control stream is fetched "with or without a receive". docs/contract.md 4: a pause of
+# Promise: docs/protocol-choice.md: on a busy link shorter payloads are fetched too, and "their sends still need no receive". docs/contract.md 4: a pause of
 #   up to 2 s is harmless. But docs/api.md allows it: a send "of over 64 KB may wait for its receive".
 # Cause: Selector::choose in src/core/message/selector.cpp proposes eager above 64 KB only for StreamLoad::idle, and its fallbacks are not `collectable`.
 # Seen: 2 of 2 runs, on 1eade504 in 1 of 1, and the control in 0 of 1.
