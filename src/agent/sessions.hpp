@@ -20,7 +20,7 @@
 #include "ipc/cores.hpp"
 #include "ipc/couriers.hpp"
 #include "ipc/death_mark.hpp"
-#include "ipc/public_socket.hpp"
+#include "ipc/local_socket.hpp"
 #include "os/poller.hpp"
 
 namespace orrery::agent {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "bootstrap/process.hpp"
-#include "ipc/public_socket.hpp"
+#include "ipc/local_socket.hpp"
 #include "os/socket.hpp"
 #include "wire/job_table.hpp"
 #include "wire/stop_order.hpp"

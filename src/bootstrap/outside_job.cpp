@@ -2,12 +2,16 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <filesystem>
 
+#include "base/proc_files.hpp"
 #include "base/settings.hpp"
 #include "bootstrap/agent_process.hpp"
+#include "bootstrap/environment.hpp"
 #include "bootstrap/phrase.hpp"
 
 namespace orrery::bootstrap {
@@ -71,6 +75,15 @@ std::string name_whole_job() {
   return fmt::format("slurm {} {}", *number, read_variable("SLURM_RESTART_COUNT").value_or("0"));
 }
 
+std::optional<pid_t> nearest_ancestor_named(std::string_view name) {
+  for (pid_t process = ::getppid(); process > 0;) {
+    const proc::Status status = proc::status_of(process);
+    if (status.name == name) return process;
+    process = status.parent;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<OutsideJob> OutsideJob::detect() {
@@ -111,6 +124,21 @@ Outcome<Secret> find_shared_secret() {
   return user_secret().map(of_this_job).map_error([](const std::string& reason) {
     return fmt::format("{}; or set {} for the job", reason, Secret::variable);
   });
+}
+
+std::optional<SlurmTasks> SlurmTasks::find() {
+  // Under an mpirun inside a step, the tasks are not the ranks.
+  if (!read_variable("PMIX_NAMESPACE").value_or("").starts_with("slurm.pmix.")) return std::nullopt;
+  const auto others = std::ranges::count(read_variable("SLURM_GTIDS").value_or(""), ',');
+  const auto parent = others > 0 ? nearest_ancestor_named("slurmstepd") : std::nullopt;
+  if (!parent) return std::nullopt;
+  return SlurmTasks(*parent, static_cast<std::size_t>(others) + 1);
+}
+
+bool SlurmTasks::any_has_ended() const {
+  bool is_whole = true;
+  const std::size_t children = proc::children_of(parent_, &is_whole).size();
+  return is_whole && children > 0 && children < count_;
 }
 
 }  // namespace orrery::bootstrap

@@ -1,6 +1,8 @@
 // What the environment tells of a job that mpirun, srun or the like has started.
 #pragma once
 
+#include <sys/types.h>
+
 #include <optional>
 #include <string>
 
@@ -31,5 +33,22 @@ bool pmi_socket_is_gone();
 /// own phrase in ~/.config/orrery/secret, which is made on first use. Each job derives its own from
 /// that.
 Outcome<Secret> find_shared_secret();
+
+/// The tasks of this process's Slurm step on this node. Slurm tells nobody there of one that ends.
+/// They are the children of one slurmstepd, which forks them all before it lets any run.
+class SlurmTasks {
+ public:
+  /// Nothing unless Slurm serves this process's PMIx, and has other tasks here that can be seen.
+  static std::optional<SlurmTasks> find();
+
+  /// False also if the system can't tell just now.
+  [[nodiscard]] bool any_has_ended() const;
+
+ private:
+  SlurmTasks(pid_t parent, std::size_t count) : parent_(parent), count_(count) {}
+
+  pid_t parent_;
+  std::size_t count_;
+};
 
 }  // namespace orrery::bootstrap

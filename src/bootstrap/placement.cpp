@@ -10,7 +10,6 @@
 #include "bootstrap/agent_process.hpp"
 #include "bootstrap/outside_job.hpp"
 #include "bootstrap/phrase.hpp"
-#include "bootstrap/pmix_client.hpp"
 #include "ipc/local_socket.hpp"
 
 namespace orrery::bootstrap {

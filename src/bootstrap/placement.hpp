@@ -40,4 +40,11 @@ Outcome<Placement> place_endpoint();
 /// launcher will replace it.
 Outcome<Placement> place_beside(const Placement& first);
 
+/// Every rank of the job must call it, once. Each machine's first rank publishes a notice of its
+/// agent, and after one fence starts that agent. PMIx is finalized before this returns, because
+/// Slurm ends a whole step when a rank dies while connected.
+Outcome<Placement> place_through_pmix();
+/// Meets the other ranks only to tell them that this one can't join. Returns that failure.
+Outcome<Placement> withdraw_through_pmix(std::string_view reason);
+
 }  // namespace orrery::bootstrap

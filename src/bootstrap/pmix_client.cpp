@@ -1,4 +1,5 @@
-#include "bootstrap/pmix_client.hpp"
+// Forming a job under mpirun or `srun --mpi=pmix`.
+#include "bootstrap/placement.hpp"
 
 #include <poll.h>
 #include <sys/stat.h>
@@ -14,7 +15,6 @@
 #include "bootstrap/outside_job.hpp"
 #include "bootstrap/phrase.hpp"
 #include "bootstrap/pmix_library.hpp"
-#include "bootstrap/slurm_tasks.hpp"
 
 namespace orrery::bootstrap {
 namespace {

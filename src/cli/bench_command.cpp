@@ -15,8 +15,7 @@ int become_benchmark(std::span<char*> arguments) {
   words.insert(words.end(), arguments.begin(), arguments.end());
   words.push_back(nullptr);
   ::execv(program.c_str(), words.data());
-  launch::report(system_failure("run " + program).value());
-  return launch::exit_status::failed;
+  return launch::fail_with(launch::exit_status::failed, system_failure("run " + program).value());
 }
 
 }  // namespace

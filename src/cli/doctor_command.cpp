@@ -1,5 +1,5 @@
 #include "cli/commands.hpp"
-#include "cli/doctor/trial.hpp"
+#include "cli/doctor/checks.hpp"
 #include "cli/table.hpp"
 #include "launch/job_plan.hpp"
 

@@ -203,10 +203,8 @@ Command add_run_command(CLI::App& orrery, std::span<char*> verbatim) {
             for (const char* word : verbatim.subspan(dashes_are_ours ? 1 : 0)) {
               options->command.emplace_back(word);
             }
-            if (const auto adopted = adopt_hosts(*parser, *options, version); !adopted) {
-              launch::report(adopted.error());
-              return launch::exit_status::bad_usage;
-            }
+            if (const auto adopted = adopt_hosts(*parser, *options, version); !adopted)
+              return launch::fail_with(launch::exit_status::bad_usage, adopted.error());
             // The user's own launcher has put the settings into the environment, and merges traces.
             return launch::has_rerun_role() ? launch::run(*options) : run();
           }};

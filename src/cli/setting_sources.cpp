@@ -130,8 +130,7 @@ std::function<int()> with_settings(CLI::App& parser,
   return [choices, run = std::move(run)] {
     const auto sources = export_settings(*choices);
     if (sources) return run(*sources);
-    launch::report(sources.error());
-    return launch::exit_status::bad_usage;
+    return launch::fail_with(launch::exit_status::bad_usage, sources.error());
   };
 }
 

@@ -119,10 +119,7 @@ bool has_ended(const JobAccess& job, Duration patience) {
 
 int show_status(const StatusOptions& options) {
   auto job = find_job(options);
-  if (!job) {
-    launch::report(job.error());
-    return launch::exit_status::failed;
-  }
+  if (!job) return launch::fail_with(launch::exit_status::failed, job.error());
   if (!options.watch) return show(*job, options) ? 0 : launch::exit_status::failed;
   while (show(*job, options) || !has_ended(*job, options.patience())) {
     if (std::ferror(stdout) != 0) return launch::exit_status::failed;

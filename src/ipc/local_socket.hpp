@@ -10,6 +10,30 @@
 
 namespace orrery::ipc {
 
+// A local socket to which another user may have sent something.
+//
+// Whoever closes such a socket closes the descriptors in its queue too, and one of those may be a
+// TCP socket that lingers for as long as its sender likes. Any user can reach an abstract name, so
+// this goes for a listener with connections in its backlog, and for any connection to a stranger.
+
+/// Doesn't wait for what is in the socket's queue. The socket may stay open for a moment longer.
+void close_without_waiting(Descriptor socket);
+/// The same for many open sockets, at about the cost of one.
+void close_without_waiting(std::vector<Descriptor> sockets);
+
+/// Closes in that way.
+class PublicSocket : public Descriptor {
+ public:
+  PublicSocket() = default;
+  explicit PublicSocket(Descriptor socket) : Descriptor(std::move(socket)) {}
+  PublicSocket(PublicSocket&&) noexcept = default;
+  PublicSocket& operator=(PublicSocket other) noexcept {
+    std::swap<Descriptor>(*this, other);
+    return *this;
+  }
+  ~PublicSocket() { close_without_waiting(Descriptor(release())); }
+};
+
 /// Fails if the name is taken, which makes it an election as well.
 Outcome<Descriptor> listen_locally(std::string_view name);
 /// The socket blocks. Refuses a listener that belongs to another user. If the listener's backlog

@@ -1,7 +1,6 @@
 #include "launch/coordinator.hpp"
 
 #include "bootstrap/listen_address.hpp"
-#include "launch/descendants.hpp"
 #include "launch/hosts/hosts.hpp"
 #include "launch/machine.hpp"
 #include "launch/signals.hpp"
@@ -40,10 +39,8 @@ int run_machine(JobPlan plan, const LocalMachine& machine, Descriptor hub,
 }  // namespace
 
 int Coordinator::run() {
-  if (const auto started = start_machines(); !started) {
-    report(started.error());
-    return exit_status::failed;
-  }
+  if (const auto started = start_machines(); !started)
+    return fail_with(exit_status::failed, started.error());
   loop_.emplace();
   clock_.emplace(*loop_);
   printer_.emplace(*loop_);
@@ -61,8 +58,7 @@ int Coordinator::run() {
   const auto ran = loop_->run_until([this] { return printer_->idle() || abandoned_; });
   if (ran) return status();
   printer_.reset();
-  report(ran.error());
-  return exit_status::failed;
+  return fail_with(exit_status::failed, ran.error());
 }
 
 int Coordinator::status() const {

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "base/suspension.hpp"
-#include "launch/descendants.hpp"
 #include "launch/mpi/open_mpi.hpp"
 #include "launch/process_lock.hpp"
 #include "launch/rank_environment.hpp"

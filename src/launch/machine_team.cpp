@@ -5,7 +5,7 @@
 // count against the job. The job succeeds if the team has finished, and no rank fails after that.
 #include <csignal>
 
-#include "launch/descendants.hpp"
+#include "launch/children.hpp"
 #include "launch/machine.hpp"
 
 namespace orrery::launch {

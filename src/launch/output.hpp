@@ -11,6 +11,12 @@ namespace orrery::launch {
 /// Prints "orrery: MESSAGE" on standard error, through this process's Printer if it has one.
 void report(std::string_view message);
 
+/// Reports the reason, and returns the exit status.
+inline int fail_with(int status, std::string_view reason) {
+  report(reason);
+  return status;
+}
+
 /// For a process that has nothing to clean up, and whose failure is that of its machine alone.
 template <typename Value>
 Value or_exit(Outcome<Value> outcome) {

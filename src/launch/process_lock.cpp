@@ -10,7 +10,7 @@
 #include "base/descriptor.hpp"
 #include "base/error_deadline.hpp"
 #include "ipc/channel.hpp"
-#include "launch/descendants.hpp"
+#include "launch/children.hpp"
 
 namespace orrery::launch {
 namespace {

@@ -14,7 +14,6 @@
 #include "launch/output.hpp"
 #include "launch/process_lock.hpp"
 #include "launch/rerun/roles.hpp"
-#include "launch/rerun/steward.hpp"
 #include "launch/signals.hpp"
 
 namespace orrery::launch {
@@ -45,10 +44,8 @@ int coordinate(const JobPlan& plan, Descriptor guard) {
   raise_open_file_limit();
   share_turns();
   share_lines();
-  if (!plan.folder.empty() && ::mkdir(plan.folder.c_str(), S_IRWXU) != 0) {
-    report(system_failure("create " + plan.folder.string()).value());
-    return exit_status::failed;
-  }
+  if (!plan.folder.empty() && ::mkdir(plan.folder.c_str(), S_IRWXU) != 0)
+    return fail_with(exit_status::failed, system_failure("create " + plan.folder.string()).value());
   // The machines are forked, so one discovery serves them all.
   if (plan.serves_mpi()) HostTopology::get();
   const int status =
@@ -102,10 +99,7 @@ tl::expected<int, Failure> coordinate_attempt(const JobPlan& plan) {
 
 int run_job(const Options& options) {
   const auto plan = JobPlan::from(options);
-  if (!plan) {
-    report(plan.error().reason);
-    return plan.error().status;
-  }
+  if (!plan) return fail_with(plan.error().status, plan.error().reason);
   if (!plan->runs_stewards() && options.hosts.empty()) {
     forget_choices_of_outer_launcher();
     wait_for_stopped_mpi_ranks(*plan);
@@ -119,8 +113,7 @@ int run_job(const Options& options) {
   const auto status = options.attempt ? coordinate_attempt(*plan) : guard(*plan);
   ::pthread_sigmask(SIG_SETMASK, &previous, nullptr);
   if (status) return *status;
-  report(status.error().reason);
-  return status.error().status;
+  return fail_with(status.error().status, status.error().reason);
 }
 
 }  // namespace
@@ -133,8 +126,7 @@ int run(const Options& options) {
   if (!bootstrap::read_variable(rerun_variable::assignment)) serve_as_steward(options);
   const auto of_attempt = take_options_of_attempt(options);
   if (of_attempt) return run_job(*of_attempt);
-  report(of_attempt.error());
-  return exit_status::bad_usage;
+  return fail_with(exit_status::bad_usage, of_attempt.error());
 }
 
 }  // namespace orrery::launch

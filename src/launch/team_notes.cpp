@@ -7,7 +7,7 @@
 
 #include "bootstrap/agent_process.hpp"
 #include "ipc/local_socket.hpp"
-#include "launch/descendants.hpp"
+#include "launch/children.hpp"
 
 namespace orrery::launch {
 

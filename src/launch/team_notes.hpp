@@ -6,7 +6,7 @@
 #include <list>
 #include <optional>
 
-#include "ipc/public_socket.hpp"
+#include "ipc/local_socket.hpp"
 #include "launch/event_loop.hpp"
 #include "wire/abort_note.hpp"
 #include "wire/team_note.hpp"

@@ -1,16 +1,12 @@
 #include "mpi/modex.hpp"
 
-#include "mpi/open_mpi.hpp"
-
-// This needs the configuration that the header above has brought in.
-#include <ompi/runtime/mpiruntime.h>
-
 #include <algorithm>
 #include <cstdint>
 #include <cstdlib>
 #include <utility>
 
 #include "mpi/interposition.hpp"
+#include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi {
 namespace {

@@ -68,3 +68,26 @@ inline uint32_t ompi_comm_get_cid(const ompi_communicator_t* comm) {
   return ompi_comm_get_local_cid(comm);
 }
 #endif
+
+// These need the configuration above.
+#include <ompi/dpm/dpm.h>
+#include <ompi/errhandler/errcode.h>
+#include <ompi/errhandler/errhandler.h>
+#include <ompi/file/file.h>
+#include <ompi/info/info.h>
+#include <ompi/mca/coll/base/base.h>
+#include <ompi/mca/coll/base/coll_tags.h>
+#include <ompi/mca/osc/osc.h>
+#include <ompi/mca/pml/base/base.h>
+#include <ompi/mca/pml/base/pml_base_bsend.h>
+#include <ompi/mca/pml/base/pml_base_request.h>
+#include <ompi/mca/topo/base/base.h>
+#include <ompi/message/message.h>
+#include <ompi/request/grequest.h>
+#include <ompi/runtime/mpiruntime.h>
+#include <ompi/runtime/params.h>
+#include <ompi/win/win.h>
+#include <opal/datatype/opal_convertor_internal.h>
+#include <opal/datatype/opal_datatype_internal.h>
+#include <opal/mca/if/if.h>
+#include <opal/mca/patcher/base/base.h>

@@ -1,8 +1,5 @@
 #include "mpi/pieces.hpp"
 
-// This needs the configuration that the header above has brought in.
-#include <opal/datatype/opal_datatype_internal.h>
-
 #include <cstring>
 #include <span>
 

@@ -1,20 +1,17 @@
 #include "provider/address_vector.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstdio>
 
 namespace orrery::provider {
 namespace {
 
-fi_ops basics = basic_operations<AddressVector>();
-
 const char* print_address(fid_av* /*vector*/, const void* address, char* buffer,
                           std::size_t* length) {
-  std::string text = "orrery://";
-  for (const std::uint8_t byte :
-       std::span{static_cast<const std::uint8_t*>(address), sizeof(Address)}) {
-    text += {"0123456789abcdef"[byte / 16], "0123456789abcdef"[byte % 16]};
-  }
+  const std::span bytes{static_cast<const std::uint8_t*>(address), sizeof(Address)};
+  const std::string text = fmt::format("orrery://{:02x}", fmt::join(bytes, ""));
   std::snprintf(buffer, std::exchange(*length, text.size() + 1), "%s", text.c_str());
   return buffer;
 }
@@ -27,8 +24,7 @@ bool copy_address(const Address& address, void* buffer, std::size_t* length) {
   return copied == sizeof(Address);
 }
 
-AddressVector::AddressVector(Domain& domain, void* context)
-    : Object(FI_CLASS_AV, context, basics), domain_(domain) {
+AddressVector::AddressVector(Domain& domain, void* context) : Object(context), domain_(domain) {
   static fi_ops_av operations{.size = sizeof(operations),
                               .insert = method<&AddressVector::insert>,
                               .insertsvc = unsupported,

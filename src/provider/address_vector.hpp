@@ -10,7 +10,7 @@ namespace orrery::provider {
 
 /// A list of addresses. An `fi_addr_t` is a position in it. As fi_av(3) prescribes, an address
 /// gets the lowest one that is vacant, and one that is refused gets none.
-class AddressVector : public Object<fid_av> {
+class AddressVector : public Object<AddressVector, fid_av, FI_CLASS_AV> {
  public:
   AddressVector(Domain& domain, void* context);
 

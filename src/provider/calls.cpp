@@ -1,4 +1,3 @@
-#include "provider/calls.hpp"
 
 #include "provider/endpoint.hpp"
 

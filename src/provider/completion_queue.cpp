@@ -9,8 +9,6 @@
 namespace orrery::provider {
 namespace {
 
-fi_ops basics = basic_operations<CompletionQueue>();
-
 /// Each format is the start of the next.
 std::size_t length_of(fi_cq_format format) {
   switch (format) {
@@ -24,7 +22,7 @@ std::size_t length_of(fi_cq_format format) {
 }  // namespace
 
 CompletionQueue::CompletionQueue(Domain& domain, fi_cq_format format, void* context)
-    : Object(FI_CLASS_CQ, context, basics), domain_(domain), entry_length_(length_of(format)) {
+    : Object(context), domain_(domain), entry_length_(length_of(format)) {
   static fi_ops_cq operations{
       .size = sizeof(operations),
       .read = method<&CompletionQueue::read>,

@@ -11,7 +11,7 @@ class Endpoint;
 
 /// Outcomes wait with their requests in the library, and come here a batch at a time when a queue
 /// of their endpoint is read. So a queue has no size, and can't overflow.
-class CompletionQueue : public Object<fid_cq> {
+class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
  public:
   struct Outcome {
     fi_cq_tagged_entry entry{};

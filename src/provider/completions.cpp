@@ -129,12 +129,8 @@ void Endpoint::end_hopeless_receives() {
 /// Operations that have waited long are out of the cache, and so are the caller's records of them,
 /// which it is about to find through their contexts.
 void Endpoint::prefetch_pending(std::span<const std::uint64_t> cookies) const {
-  for (const std::uint64_t cookie : cookies) {
-    prefetch(pending_[cookie]);
-  }
-  for (const std::uint64_t cookie : cookies) {
-    prefetch_line(pending_[cookie].context);
-  }
+  for (const std::uint64_t cookie : cookies) prefetch(pending_[cookie]);
+  for (const std::uint64_t cookie : cookies) prefetch_line(pending_[cookie].context);
 }
 
 void Endpoint::finish(PoolIndex index) {

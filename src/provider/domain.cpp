@@ -11,8 +11,6 @@
 namespace orrery::provider {
 namespace {
 
-fi_ops basics = basic_operations<Domain>();
-
 /// Says why on failure: libfabric can pass on only a number, and MPI not even that.
 Result<NativeEndpoint> open_native_endpoint() {
   auto opened = orrery::Endpoint::open();
@@ -32,7 +30,7 @@ int query_atomic(fid_domain* /*domain*/, fi_datatype type, fi_op operation,
 }  // namespace
 
 Domain::Domain(Fabric& fabric, std::uint64_t capabilities, void* context)
-    : Object(FI_CLASS_DOMAIN, context, basics), fabric_(fabric), capabilities_(capabilities) {
+    : Object(context), fabric_(fabric), capabilities_(capabilities) {
   static fi_ops_domain operations{.size = sizeof(operations),
                                   .av_open = method<&Domain::open_address_vector>,
                                   .cq_open = method<&Domain::open_completion_queue>,

@@ -21,7 +21,7 @@ using NativeEndpoint = std::shared_ptr<orrery::Endpoint>;
 /// libfabric registers memory with a domain, and Orrery with an endpoint. So a domain's regions
 /// share one native endpoint, and the one libfabric endpoint that is their target uses that too.
 /// It leaves when the target is closed, and the regions move to the next target's, with new keys.
-class Domain : public Object<fid_domain> {
+class Domain : public Object<Domain, fid_domain, FI_CLASS_DOMAIN> {
  public:
   using Lock = std::unique_lock<SpinLock>;
 

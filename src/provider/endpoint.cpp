@@ -5,7 +5,6 @@
 
 #include <tuple>
 
-#include "provider/calls.hpp"
 #include "provider/errors.hpp"
 #include "provider/provider.hpp"
 #include "wire/contexts.hpp"
@@ -17,11 +16,8 @@ constexpr std::uint64_t kinds = FI_MSG | FI_TAGGED | one_sided_capabilities;
 
 }  // namespace
 
-fi_ops Endpoint::basics =
-    basic_operations<Endpoint>(method<&Endpoint::control>, method<&Endpoint::bind>);
-
 Endpoint::Endpoint(Domain& domain, const fi_info& info, NativeEndpoint native, void* context)
-    : Object(FI_CLASS_EP, context, basics),
+    : Object(context, method<&Endpoint::control>, method<&Endpoint::bind>),
       domain_(domain),
       capabilities_(info.caps),
       contexts_are_ours_((info.mode & FI_CONTEXT) != 0),

@@ -45,7 +45,7 @@ struct Atomic {
 /// Empty for the atomics that Orrery lacks.
 std::optional<Width> atomic_width(fi_datatype type, fi_op operation, std::uint64_t family);
 
-class Endpoint : public Object<fid_ep> {
+class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
  public:
   /// With FI_INJECT, marks the calls that never give a completion, such as fi_inject.
   static constexpr std::uint64_t unreported = std::uint64_t{1} << 60;
@@ -140,8 +140,6 @@ class Endpoint : public Object<fid_ep> {
   ssize_t admit_update(Operation operation, const Transfer& transfer);
   ssize_t write_with_data(const Transfer& transfer, Remote target, Domain::Lock& held);
 
-  static fi_ops basics;
-
   Dependency<Domain> domain_;
   const std::uint64_t capabilities_;
   const bool contexts_are_ours_;  ///< FI_CONTEXT: a context points to room for the provider.
@@ -176,5 +174,11 @@ inline std::uint64_t immediate_of(const Transfer& transfer) {
 inline bool is_synchronous(std::uint64_t flags) {
   return (flags & FI_SEND) != 0 && (flags & FI_MATCH_COMPLETE) != 0;
 }
+
+/// libfabric has several spellings of each transfer. These tables reduce them to Endpoint's five.
+extern fi_ops_msg message_calls;
+extern fi_ops_tagged tagged_calls;
+extern fi_ops_rma memory_calls;
+extern fi_ops_atomic atomic_calls;
 
 }  // namespace orrery::provider

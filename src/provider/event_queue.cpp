@@ -3,14 +3,8 @@
 #include "provider/errors.hpp"
 
 namespace orrery::provider {
-namespace {
 
-fi_ops basics = basic_operations<EventQueue>();
-
-}  // namespace
-
-EventQueue::EventQueue(Fabric& fabric, void* context)
-    : Object(FI_CLASS_EQ, context, basics), fabric_(fabric) {
+EventQueue::EventQueue(Fabric& fabric, void* context) : Object(context), fabric_(fabric) {
   static fi_ops_eq operations{
       .size = sizeof(operations),
       .read = method<&EventQueue::read>,

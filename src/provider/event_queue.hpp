@@ -10,7 +10,7 @@
 namespace orrery::provider {
 
 /// Every control call finishes before it returns, so the only events are the application's own.
-class EventQueue : public Object<fid_eq> {
+class EventQueue : public Object<EventQueue, fid_eq, FI_CLASS_EQ> {
  public:
   EventQueue(Fabric& fabric, void* context);
 

@@ -7,11 +7,6 @@
 #include "provider/provider.hpp"
 
 namespace orrery::provider {
-namespace {
-
-fi_ops basics = basic_operations<Fabric>();
-
-}  // namespace
 
 int Fabric::open(fi_fabric_attr* attributes, fid_fabric** opened, void* context) {
   if (attributes->name != nullptr && std::strcmp(attributes->name, provider_name) != 0) {
@@ -21,7 +16,7 @@ int Fabric::open(fi_fabric_attr* attributes, fid_fabric** opened, void* context)
   return 0;
 }
 
-Fabric::Fabric(void* context) : Object(FI_CLASS_FABRIC, context, basics) {
+Fabric::Fabric(void* context) : Object(context) {
   static fi_ops_fabric operations{.size = sizeof(operations),
                                   .domain = method<&Fabric::open_domain>,
                                   .passive_ep = unsupported,

@@ -4,7 +4,7 @@
 
 namespace orrery::provider {
 
-class Fabric : public Object<fid_fabric> {
+class Fabric : public Object<Fabric, fid_fabric, FI_CLASS_FABRIC> {
  public:
   static int open(fi_fabric_attr* attributes, fid_fabric** opened, void* context);
 

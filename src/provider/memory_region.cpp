@@ -16,11 +16,9 @@ Result<Region> expose(const orrery::Endpoint& owner, Bytes memory, std::uint64_t
 
 }  // namespace
 
-fi_ops MemoryRegion::basics = basic_operations<MemoryRegion>();
-
 MemoryRegion::MemoryRegion(Domain& domain, Bytes memory, std::uint64_t access,
                            std::uint64_t own_key, void* context)
-    : Object(FI_CLASS_MR, context, basics), domain_(domain), memory_(memory), access_(access) {
+    : Object(context), domain_(domain), memory_(memory), access_(access) {
   key = own_key;
 }
 

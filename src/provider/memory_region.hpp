@@ -5,7 +5,7 @@
 
 namespace orrery::provider {
 
-class MemoryRegion : public Object<fid_mr> {
+class MemoryRegion : public Object<MemoryRegion, fid_mr, FI_CLASS_MR> {
  public:
   /// No peer can reach it until it is exposed.
   MemoryRegion(Domain& domain, Bytes memory, std::uint64_t access, std::uint64_t own_key,
@@ -16,8 +16,6 @@ class MemoryRegion : public Object<fid_mr> {
   Result<> expose_at(const NativeEndpoint& owner);
 
  private:
-  static fi_ops basics;
-
   Dependency<Domain> domain_;
   const Bytes memory_;
   const std::uint64_t access_;

@@ -45,18 +45,31 @@ template <auto member>
 inline constexpr Method<member> method;
 
 /// What all objects share: one can't be closed while another depends on it.
-template <typename Structure>
+template <typename Class, typename Structure, std::size_t kind>
 class Object : public Structure {
  public:
   using Handle = Structure;
 
-  Object(std::size_t kind, void* context, fi_ops& operations) : Structure{} {
+  /// All objects of a class give the same two entries.
+  explicit Object(void* context, decltype(fi_ops::control) control = unsupported,
+                  decltype(fi_ops::bind) bind = unsupported)
+      : Structure{} {
+    static fi_ops operations{sizeof(fi_ops), close,       bind,       control,
+                             unsupported,    unsupported, unsupported};
     this->fid = {.fclass = kind, .context = context, .ops = &operations};
   }
   Object(const Object&) = delete;
   Object& operator=(const Object&) = delete;
 
   std::atomic<int> dependents = 0;
+
+ private:
+  static int close(struct fid* handle) {
+    const Class& object = object_of<Class>(handle);
+    if (object.dependents != 0) return -FI_EBUSY;
+    delete &object;
+    return 0;
+  }
 };
 
 /// Keeps an object from being closed.
@@ -74,18 +87,5 @@ class Dependency {
  private:
   Class& object_;
 };
-
-/// The table that every object has.
-template <typename Class>
-constexpr fi_ops basic_operations(decltype(fi_ops::control) control = unsupported,
-                                  decltype(fi_ops::bind) bind = unsupported) {
-  const auto close = [](fid* handle) {
-    const Class& object = object_of<Class>(handle);
-    if (object.dependents != 0) return -FI_EBUSY;
-    delete &object;
-    return 0;
-  };
-  return {sizeof(fi_ops), close, bind, control, unsupported, unsupported, unsupported};
-}
 
 }  // namespace orrery::provider

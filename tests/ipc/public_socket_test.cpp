@@ -1,4 +1,3 @@
-#include "ipc/public_socket.hpp"
 
 #include <gtest/gtest.h>
 #include <poll.h>

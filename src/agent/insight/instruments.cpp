@@ -1,6 +1,5 @@
 #include "agent/insight/instruments.hpp"
 
-#include "agent/insight/metrics.hpp"
 #include "os/warnings.hpp"
 
 namespace orrery::agent {

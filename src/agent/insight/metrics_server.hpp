@@ -1,13 +1,19 @@
-// Just enough HTTP for Prometheus: `GET /metrics`, one answer, and goodbye.
+// An agent's metrics, and just enough HTTP for Prometheus: `GET /metrics`, one answer, and goodbye.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <string>
 
 #include "os/poller.hpp"
 #include "os/socket.hpp"
+#include "wire/snapshot.hpp"
 
 namespace orrery::agent {
+
+/// One machine's counters and budgets, in Prometheus's text format. Its length doesn't depend on
+/// the job's size, and it names no tag, peer or process.
+std::string format_metrics(const wire::Snapshot& snapshot);
 
 /// Scrapers hold no secret, so nothing that they send is more than compared, and they can't make
 /// the agent work often: a page is reused while it is fresh.

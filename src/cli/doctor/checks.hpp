@@ -63,4 +63,18 @@ std::vector<Diagnosis> examine(const HostFacts& host, const JobShape& job);
 /// Whether the job comes so near a limit that only a trial can tell.
 bool needs_trial(const HostFacts& host, const JobShape& job);
 
+// A short job under this process's limits. What a job takes of descriptors and address space
+// depends on the libraries and the kernel, so near a limit no sum can say whether it will run.
+
+/// The option with which `orrery doctor` plays a rank of that job.
+inline constexpr const char* trial_rank_option = "--as-trial-rank";
+
+Diagnosis try_job(const JobShape& job);
+
+/// Far from any limit, this still finds what fails every job, such as an agent of another version.
+Diagnosis try_one_rank();
+
+/// Returns the rank's exit status.
+int play_trial_rank();
+
 }  // namespace orrery::cli

@@ -1,4 +1,4 @@
-#include "cli/doctor/trial.hpp"
+#include "cli/doctor/checks.hpp"
 
 #include <poll.h>
 #include <sys/mman.h>

@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
-#include "cli/status/stuck_collectives.hpp"
 #include "cli/status/wait_graph.hpp"
+#include "core/collective/signature.hpp"
 
 namespace orrery::cli {
 namespace {
@@ -130,6 +131,53 @@ void find_stragglers(const JobSnapshot& job_snapshot, const WaitGraph& graph,
   }
 }
 
+/// A group's collective in which ranks have long waited, read from the tags of its steps.
+struct StuckCollective {
+  std::string name;  ///< Such as "allreduce in context 2".
+  std::set<PartyIndex> inside;
+  /// Agents don't know a group's members. So unless it is the world, these are only the ones for
+  /// whom somebody waits directly.
+  std::set<PartyIndex> absent;
+};
+
+StuckCollective describe(const JobSnapshot& job_snapshot, std::span<const Entry* const> steps) {
+  const wire::Pending& first = steps.front()->pending;
+  StuckCollective stuck{
+      fmt::format("{} in {}", name_of_collective(first.tag), steps.front()->label().context)};
+  for (const Entry* step : steps) {
+    stuck.inside.insert(step->party);
+    if (is_stuck(*step) && step->peer != anybody) stuck.absent.insert(step->peer);
+  }
+  const auto is_excused = [&](PartyIndex party) {
+    return stuck.inside.contains(party) || !job_snapshot.parties[party].seen;
+  };
+  std::erase_if(stuck.absent, is_excused);
+  // While one member is absent, no other can have finished, except in a broadcast.
+  if (!stuck.absent.empty() && collective::group_in(first.tag) == job_snapshot.world &&
+      collective::kind_in(first.tag) != collective::Kind::broadcast) {
+    for (PartyIndex party = 0; party < job_snapshot.parties.size(); ++party) {
+      if (job_snapshot.parties[party].rank != no_rank && !is_excused(party))
+        stuck.absent.insert(party);
+    }
+  }
+  return stuck;
+}
+
+std::vector<StuckCollective> find_stuck_collectives(const JobSnapshot& job_snapshot) {
+  std::map<std::pair<Context, wire::Fingerprint>, std::vector<const Entry*>> by_group;
+  for (const Entry& operation : job_snapshot.operations) {
+    const wire::Pending& step = operation.pending;
+    if (has_tag(step.activity) && step.context.value >= wire::private_contexts)
+      by_group[{step.context, collective::group_in(step.tag)}].push_back(&operation);
+  }
+  std::vector<StuckCollective> found;
+  for (const auto& [group, steps] : by_group) {
+    StuckCollective stuck = describe(job_snapshot, steps);
+    if (!stuck.absent.empty()) found.push_back(std::move(stuck));
+  }
+  return found;
+}
+
 /// A collective that lacks only stragglers needs no finding of its own.
 void find_absent_members(const JobSnapshot& job_snapshot, std::vector<Finding>& findings) {
   for (const StuckCollective& stuck : find_stuck_collectives(job_snapshot)) {
@@ -189,17 +237,10 @@ bool is_stuck(const Entry& operation) {
 }
 
 const char* name(Kind kind) {
-  switch (kind) {
-    case Kind::silent_machine: return "silent_machine";
-    case Kind::tag_mismatch: return "tag_mismatch";
-    case Kind::context_mismatch: return "context_mismatch";
-    case Kind::cycle: return "cycle";
-    case Kind::collective: return "collective";
-    case Kind::straggler: return "straggler";
-    case Kind::standstill: return "standstill";
-    case Kind::envelope_limit: return "envelope_limit";
-  }
-  return "unknown";
+  constexpr std::array names{"silent_machine", "tag_mismatch",  "context_mismatch",
+                             "cycle",          "collective",    "straggler",
+                             "standstill",     "envelope_limit"};
+  return names.at(static_cast<std::size_t>(kind));
 }
 
 std::vector<Finding> diagnose(const JobSnapshot& job_snapshot) {

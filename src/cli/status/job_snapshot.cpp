@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <map>
 
-#include "cli/status/recoveries.hpp"
 #include "os/socket.hpp"
 #include "rank/collective/whereabouts.hpp"
+#include "wire/team_note.hpp"
 
 namespace orrery::cli {
 namespace {
@@ -150,6 +150,31 @@ class Painter {
   std::map<std::pair<std::size_t, wire::Slot>, PartyIndex> by_slot_;
   std::map<std::pair<std::size_t, Rank>, PartyIndex> by_rank_;
 };
+
+bool is_kept_posted(const wire::Pending& pending) {
+  return pending.activity == wire::Activity::receive && pending.wait == wire::Wait::message &&
+         (pending.context == wire::team_control_context ||
+          pending.context == wire::team_shard_context ||
+          pending.context == wire::team_report_context);
+}
+
+/// Fills in the recoveries, and marks the spares. It also removes the receives that a team always
+/// keeps posted, since no program waits for those.
+void extract_recoveries(JobSnapshot& job_snapshot, std::size_t rank_count) {
+  std::vector<wire::TeamRecovery::Figure> figures;
+  std::erase_if(job_snapshot.operations, [&](const Entry& entry) {
+    const wire::Pending& pending = entry.pending;
+    if (!is_kept_posted(pending)) return false;
+    Party& party = job_snapshot.parties[entry.party];
+    if (pending.context == wire::team_report_context) {
+      party.is_spare |= pending.tag == wire::team_spare_tag;
+      figures.push_back({pending.tag, pending.ignore});
+    }
+    party.operations -= party.operations > 0 ? 1 : 0;
+    return true;
+  });
+  job_snapshot.recoveries = wire::TeamRecovery::decode(figures, rank_count);
+}
 
 core::Verdict judge(const JobSnapshot& job_snapshot) {
   std::vector<wire::Pace> paces(job_snapshot.machines.size());

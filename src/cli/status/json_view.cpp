@@ -1,7 +1,5 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/status/laggards.hpp"
-#include "cli/status/recoveries.hpp"
 #include "cli/status/views.hpp"
 #include "orrery/orrery.hpp"
 

@@ -1,4 +1,4 @@
-#include "cli/status/laggards.hpp"
+#include "cli/status/views.hpp"
 
 #include <algorithm>
 

@@ -1,19 +1,11 @@
-#include "cli/status/recoveries.hpp"
+#include "cli/status/views.hpp"
 
 #include <set>
 
 #include "cli/table.hpp"
-#include "wire/team_note.hpp"
 
 namespace orrery::cli {
 namespace {
-
-bool is_kept_posted(const wire::Pending& pending) {
-  return pending.activity == wire::Activity::receive && pending.wait == wire::Wait::message &&
-         (pending.context == wire::team_control_context ||
-          pending.context == wire::team_shard_context ||
-          pending.context == wire::team_report_context);
-}
 
 std::string describe_loss(const JobSnapshot& job_snapshot, const wire::TeamRecovery& recovery) {
   if (recovery.lost_count == 0) return "lost no rank";
@@ -29,22 +21,6 @@ std::string describe_loss(const JobSnapshot& job_snapshot, const wire::TeamRecov
 }
 
 }  // namespace
-
-void extract_recoveries(JobSnapshot& job_snapshot, std::size_t rank_count) {
-  std::vector<wire::TeamRecovery::Figure> figures;
-  std::erase_if(job_snapshot.operations, [&](const Entry& entry) {
-    const wire::Pending& pending = entry.pending;
-    if (!is_kept_posted(pending)) return false;
-    Party& party = job_snapshot.parties[entry.party];
-    if (pending.context == wire::team_report_context) {
-      party.is_spare |= pending.tag == wire::team_spare_tag;
-      figures.push_back({pending.tag, pending.ignore});
-    }
-    party.operations -= party.operations > 0 ? 1 : 0;
-    return true;
-  });
-  job_snapshot.recoveries = wire::TeamRecovery::decode(figures, rank_count);
-}
 
 LostPlaces lost_in(const JobSnapshot& job_snapshot, const wire::TeamRecovery& recovery) {
   LostPlaces places;

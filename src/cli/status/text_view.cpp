@@ -2,8 +2,6 @@
 #include <map>
 #include <set>
 
-#include "cli/status/laggards.hpp"
-#include "cli/status/recoveries.hpp"
 #include "cli/status/views.hpp"
 #include "cli/table.hpp"
 #include "orrery/orrery.hpp"

@@ -7,6 +7,13 @@
 
 namespace orrery::cli {
 
+/// Endpoints whose n-th marks end the same step. Each has made at least one.
+using Series = std::vector<Incarnation>;
+
+/// Lays the marks of a job's endpoints over each other, and gives the series in order of time. Each
+/// generation of a team has endpoints of its own, and so is a series.
+std::vector<Series> find_series(const Recording& recording);
+
 /// The time that a step's critical path spent on one rank, or between two, for one kind of reason.
 struct Delay {
   enum class Kind : std::uint8_t {

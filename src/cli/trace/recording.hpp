@@ -1,16 +1,34 @@
 // The agents' trace files, read back as transfers with both their ends joined.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
-#include "cli/trace/thread_waits.hpp"
 #include "wire/job_table.hpp"
 #include "wire/trace.hpp"
 
 namespace orrery::cli {
+
+struct TracedWait {
+  std::int64_t start = 0;
+  std::int64_t end = 0;
+  std::optional<std::size_t> transfer;  ///< The last of its endpoint's to complete during it.
+  bool has_timed_out = false;
+};
+
+struct TracedThread {
+  bool marks_steps = false;
+  std::vector<TracedWait> waits;
+};
+
+/// In the order of their starts. They are those of the threads that mark steps. If those never
+/// wait, they are all that a transfer has ended. One that is taken up again at once after its
+/// timeout, as in MPI's calls, counts as one with the next.
+std::vector<TracedWait> waits_of_process(const std::map<std::uint32_t, TracedThread>& threads);
 
 /// One operation, as its own machine saw it. Times are as in the files.
 struct Transfer {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cli/table.hpp"
-#include "cli/trace/step_marks.hpp"
 #include "cli/wording.hpp"
 
 namespace orrery::cli {

@@ -1,4 +1,5 @@
-#include "cli/trace/thread_waits.hpp"
+// Works out when a process was waiting, from the waits of its threads at all of its endpoints.
+#include "cli/trace/recording.hpp"
 
 #include <algorithm>
 

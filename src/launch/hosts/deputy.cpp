@@ -8,7 +8,6 @@
 
 #include "bootstrap/listen_address.hpp"
 #include "launch/children.hpp"
-#include "launch/descendants.hpp"
 #include "launch/hosts/hosts.hpp"
 #include "launch/output.hpp"
 #include "launch/signals.hpp"

@@ -8,6 +8,8 @@
 
 #include <string>
 
+#include "launch/layout.hpp"
+
 namespace orrery::launch {
 
 struct HostTopology {
@@ -17,5 +19,10 @@ struct HostTopology {
   hwloc_topology_t tree = nullptr;  ///< Null if hwloc has failed.
   std::string xml;
 };
+
+/// PMIx's locality string for each of a machine's ranks, such as "NM0:SK0:L30:CR2,3:HT4,6".
+/// From that, Open MPI tells which ranks share a NUMA node, a socket, a cache or a core, as in
+/// MPI_Comm_split_type. Returns none if the ranks are not bound.
+std::vector<std::string> describe_localities(const MachineCores& cores, std::size_t ranks);
 
 }  // namespace orrery::launch

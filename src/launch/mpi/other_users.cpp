@@ -7,7 +7,6 @@
 
 #include "bootstrap/process.hpp"
 #include "launch/mpi/linkage.hpp"
-#include "launch/mpi/singleton.hpp"
 
 namespace orrery::launch {
 namespace {

@@ -11,7 +11,7 @@
 
 #include <map>
 
-#include "launch/mpi/static_mpi.hpp"
+#include "launch/mpi/singleton.hpp"
 #include "launch/mpi/topology_readers.hpp"
 
 namespace orrery::launch {

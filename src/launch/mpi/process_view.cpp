@@ -68,14 +68,10 @@ std::vector<std::string> ProcessView::thread_names() const {
 }
 
 bool ProcessView::is_of_another_user() const {
-  std::ifstream status(folder_ / "status");
-  for (std::string line; std::getline(status, line);) {
-    if (!line.starts_with("Uid:")) continue;
-    uid_t real = 0;
-    uid_t effective = 0;
-    return std::istringstream(line.substr(4)) >> real >> effective && effective != ::geteuid();
-  }
-  return false;
+  // The line reads "Uid: REAL EFFECTIVE ...".
+  const std::string status = proc::text_of(proc::open("/proc/{}/status", id_));
+  const auto real = proc::number_after("\nUid:\t", status);
+  return real && proc::number_after(fmt::format("\nUid:\t{}\t", *real), status) != ::geteuid();
 }
 
 bool ProcessView::may_be_inspected() const {

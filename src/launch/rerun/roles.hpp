@@ -51,4 +51,7 @@ void forget_settings_of_program();
 Outcome<Options> take_options_of_attempt(Options options);
 std::filesystem::path folder_of_attempts(int machine);
 
+/// Stands for one machine of the job.
+[[noreturn]] void serve_as_steward(const Options& options);
+
 }  // namespace orrery::launch

@@ -3,13 +3,12 @@
 // Where a rank's arguments would trip those, it passes others that describe the same bytes. The
 // messages stay as they were, so each rank decides alone, and an ordinary call is passed on as it
 // is.
-#include "mpi/coll/table.hpp"
 
 #include <algorithm>
 #include <climits>
 
 #include "mpi/coll/block.hpp"
-#include "mpi/coll/inherited.hpp"
+#include "mpi/coll/table.hpp"
 #include "mpi/io/external_types.hpp"
 
 namespace orrery::mpi::coll {

@@ -1,5 +1,4 @@
 #include "mpi/coll/block.hpp"
-
 #include <malloc.h>
 
 #include <algorithm>

@@ -4,9 +4,6 @@
 // And a new communicator's number is sought again for ever unless a collective refuses to start.
 #include "mpi/coll/component.hpp"
 
-// This needs the configuration that the header above has brought in.
-#include <ompi/mca/topo/base/base.h>
-
 #include <tuple>
 
 #include "mpi/coll/holds.hpp"

@@ -8,9 +8,6 @@
 #include "mpi/pml/messenger.hpp"
 #include "mpi/version.hpp"
 
-// This needs the configuration that the headers above have brought in.
-#include <ompi/runtime/mpiruntime.h>
-
 #include <algorithm>
 
 namespace orrery::mpi {

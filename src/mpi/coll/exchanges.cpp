@@ -1,9 +1,5 @@
 #include "mpi/coll/exchanges.hpp"
 
-// These need the configuration that the header above has brought in.
-#include <ompi/mca/coll/base/coll_tags.h>
-#include <ompi/mca/topo/topo.h>
-
 #include <algorithm>
 #include <bit>
 #include <optional>

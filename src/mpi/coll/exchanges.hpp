@@ -4,7 +4,7 @@
 // a block is sent at all may depend on its length in bytes, which both ends know.
 #pragma once
 
-#include "mpi/coll/layout.hpp"
+#include "mpi/coll/block.hpp"
 #include "mpi/coll/schedule.hpp"
 
 namespace orrery::mpi::coll {

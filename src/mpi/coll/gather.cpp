@@ -3,10 +3,7 @@
 #include "mpi/coll/component.hpp"
 #include "mpi/version.hpp"
 
-// This needs the configuration that the header above has brought in.
-#include <ompi/mca/coll/base/coll_tags.h>
-
-#include "mpi/coll/layout.hpp"
+#include "mpi/coll/block.hpp"
 #include "mpi/coll/schedule.hpp"
 #include "mpi/pml/messenger.hpp"
 

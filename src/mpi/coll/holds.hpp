@@ -7,9 +7,6 @@
 
 #include "mpi/open_mpi.hpp"
 
-// This needs the configuration that the header above has brought in.
-#include <ompi/runtime/mpiruntime.h>
-
 namespace orrery::mpi::coll {
 
 class Holds {

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <tuple>
+#include <type_traits>
 
 #include "mpi/open_mpi.hpp"
 #include "mpi/pml/skipped_calls.hpp"
@@ -62,5 +64,20 @@ struct Module : mca_coll_base_module_t {
   /// How often Open MPI has asked for a collective. It does so from its progress loop too.
   std::atomic<std::uint64_t> entries = 0;
 };
+
+/// Keeps the communicator of one of Open MPI's requests until the request is freed. MPI lets the
+/// program free the communicator first, and Open MPI's next step would then crash.
+void keep_communicator(MPI_Request request);
+
+/// Passes a call on to the collective that Open MPI had chosen for the communicator.
+template <auto entry, typename... Arguments>
+int call_inherited(Arguments... arguments) {
+  const std::tuple all(arguments...);
+  const int error = (Module::of(std::get<MPI_Comm>(all)).inherited.*entry)(arguments...);
+  if constexpr ((std::is_same_v<Arguments, MPI_Request*> || ...)) {
+    if (error == MPI_SUCCESS) keep_communicator(*std::get<MPI_Request*>(all));
+  }
+  return error;
+}
 
 }  // namespace orrery::mpi::coll

@@ -4,7 +4,7 @@
 // unpacked after it. They are for intracommunicators, and the arguments are those of MPI's calls.
 #pragma once
 
-#include "mpi/coll/layout.hpp"
+#include "mpi/coll/block.hpp"
 #include "mpi/coll/schedule.hpp"
 
 namespace orrery::mpi::coll::native {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "mpi/coll/layout.hpp"
+#include "mpi/coll/block.hpp"
 #include "mpi/coll/schedule.hpp"
 
 namespace orrery::mpi::coll {

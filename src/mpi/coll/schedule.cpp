@@ -1,8 +1,5 @@
 #include "mpi/coll/schedule.hpp"
 
-// This needs the configuration that the header above has brought in.
-#include <ompi/mca/coll/base/coll_tags.h>
-
 #include <algorithm>
 #include <climits>
 

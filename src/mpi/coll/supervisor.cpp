@@ -1,10 +1,5 @@
 #include "mpi/coll/supervisor.hpp"
 
-// These need the configuration that the header above has brought in.
-#include <ompi/mca/pml/base/base.h>
-#include <ompi/mca/pml/base/pml_base_request.h>
-#include <ompi/runtime/mpiruntime.h>
-
 #include <algorithm>
 #include <string_view>
 

@@ -9,7 +9,6 @@
 #include <tuple>
 
 #include "mpi/coll/entries.hpp"
-#include "mpi/coll/inherited.hpp"
 #include "mpi/coll/reductions.hpp"
 #include "mpi/op/operators.h"
 #include "mpi/pml/messenger.hpp"

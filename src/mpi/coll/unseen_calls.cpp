@@ -1,8 +1,6 @@
 #include "mpi/coll/unseen_calls.hpp"
 
-// These need the configuration that the header above has brought in.
-#include <ompi/errhandler/errhandler.h>
-#include <ompi/runtime/mpiruntime.h>
+// This needs the configuration that the header above has brought in.
 #if OMPI_MAJOR_VERSION < 5
 #include <mpi-ext.h>
 #endif

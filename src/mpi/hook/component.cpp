@@ -7,7 +7,7 @@
 #include "mpi/coll/unseen_calls.hpp"
 #include "mpi/hook/repairs.hpp"
 #include "mpi/interposition.hpp"
-#include "mpi/io/refusals.hpp"
+#include "mpi/io/checks.hpp"
 #include "mpi/open_mpi.hpp"
 #include "mpi/osc/refusals.hpp"
 #include "mpi/pml/reports.hpp"

@@ -8,10 +8,6 @@
 #include <utility>
 
 #include "mpi/interposition.hpp"
-#include "mpi/open_mpi.hpp"
-
-// This needs the configuration that the header above has brought in.
-#include <opal/datatype/opal_datatype_internal.h>
 
 namespace orrery::mpi::hook {
 namespace {

@@ -4,10 +4,6 @@
 // communicator.
 #include "mpi/hook/repairs.hpp"
 
-// These need the configuration that the header above has brought in.
-#include <ompi/dpm/dpm.h>
-#include <ompi/mca/coll/base/base.h>
-
 #include <algorithm>
 #include <array>
 #include <cstdio>

@@ -2,13 +2,6 @@
 // they are big-endian IEEE binary128. Open MPI garbles all of them.
 #include "mpi/hook/repairs.hpp"
 
-#include "mpi/open_mpi.hpp"
-
-// These need the configuration that the header above has brought in.
-#include <ompi/runtime/mpiruntime.h>
-#include <opal/datatype/opal_convertor_internal.h>
-#include <opal/datatype/opal_datatype_internal.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -17,7 +10,7 @@
 
 #include "mpi/interposition.hpp"
 #include "mpi/io/external_types.hpp"
-#include "mpi/op/kernels.hpp"
+#include "mpi/op/arithmetic.hpp"
 
 namespace orrery::mpi::hook {
 namespace {

@@ -18,11 +18,7 @@
 #include <vector>
 
 #include "mpi/exports.hpp"
-#include "mpi/open_mpi.hpp"
 #include "mpi/pml/fortran_waits.hpp"
-
-// This needs the configuration that the headers above have brought in.
-#include <ompi/mca/topo/base/base.h>
 
 namespace orrery::mpi::hook {
 namespace {

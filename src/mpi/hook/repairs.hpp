@@ -5,15 +5,6 @@
 
 namespace orrery::mpi::hook {
 
-// addresses.cpp
-/// If the launcher has named an address, this removes the others of its interface from Open MPI's
-/// list. It must come before the transports start.
-void hide_other_addresses();
-
-// arrivals.cpp
-/// Call it only if `ob1` is the messaging component.
-void mend_arrivals();
-
 // communicators.cpp
 /// Returns whether the functions that do so could be wrapped.
 bool mend_communicators();
@@ -51,10 +42,14 @@ bool mend_numbering();
 /// wrapped.
 bool mend_ob1();
 
-// parameters.cpp
+// preparation.cpp
 /// Selects Orrery, unless the environment asks for another messaging component. A variable that is
 /// set already stays. This must come before Open MPI opens its other components.
 void select_orrery();
+
+/// If the launcher has named an address, this removes the others of its interface from Open MPI's
+/// list. It must come before the transports start.
+void hide_other_addresses();
 
 // tool_interface.cpp
 /// For the start of MPI_Finalize. If the tool interface is open, this takes one more reference to

@@ -3,7 +3,6 @@
 #include "mpi/hook/repairs.hpp"
 
 #include "base/loaded_library.hpp"
-#include "mpi/open_mpi.hpp"
 
 #if OMPI_MAJOR_VERSION < 5
 // These need the configuration that the header above has brought in.

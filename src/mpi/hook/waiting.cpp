@@ -1,11 +1,6 @@
 // Keeps a thread that wakes in MPI_Wait from spinning against the thread that has woken it.
 #include "mpi/hook/repairs.hpp"
 
-#include "mpi/open_mpi.hpp"
-
-// This needs the configuration that the header above has brought in.
-#include <ompi/mca/pml/base/base.h>
-
 #include <thread>
 
 #include "mpi/interposition.hpp"

@@ -2,9 +2,12 @@
 
 #include <map>
 #include <mutex>
+#include <utility>
 
 #include "base/lasting.hpp"
 #include "mpi/coll/supervisor.hpp"
+#include "mpi/coll/unseen_calls.hpp"
+#include "mpi/exports.hpp"
 #include "mpi/io/ompio.hpp"
 #include "mpi/io/take_over.hpp"
 #include "mpi/pml/fortran_waits.hpp"
@@ -12,8 +15,6 @@
 
 namespace orrery::mpi::io {
 namespace {
-
-using Table = mca_io_base_module_2_0_0_t;
 
 /// The calls of each open file, as Open MPI has chosen them.
 Lasting<std::map<MPI_File, Table>> unchecked;
@@ -81,10 +82,36 @@ void check_alone(Table& table) {
   ((table.*entries = checked_alone<entries>), ...);
 }
 
+MPI_Comm members_of(MPI_Comm comm) {
+  return comm;
+}
+
+MPI_Comm members_of(MPI_File file) {
+  const bool is_open = coll::are_calls_counted() && !ompi_file_invalid(file);
+  return is_open && is_ompio(file) ? state_of(file).f_comm : MPI_COMM_NULL;
+}
+
+/// The call that this thread is in, with the count of the calls before it.
+thread_local MPI_Comm members_in_call = nullptr;
+thread_local std::uint64_t calls_before = 0;
+
+constexpr auto watch = [](auto original, auto handle, auto... arguments) {
+  MPI_Comm comm = members_of(handle);
+  return coll::count_call(comm, false, true, [&] {
+    if (coll::are_calls_counted() && !ompi_comm_invalid(comm)) {
+      members_in_call = comm;
+      calls_before = coll::calls_on(comm);
+    }
+    const int error = original(handle, arguments...);
+    members_in_call = nullptr;
+    return error;
+  });
+};
+
 }  // namespace
 
 void check_calls(MPI_File file) {
-  Table& table = file->f_io_selected_module.v2_0_0;
+  Table& table = calls_of(file);
   const std::scoped_lock held(unchecked_mutex);
   (*unchecked)[file] = table;
   check<&Table::io_module_file_set_size, &Table::io_module_file_preallocate,
@@ -120,6 +147,28 @@ int close_file(MPI_File* file) {
   OBJ_RELEASE(comm);
   pml::has_freed_handle = true;
   return harmed ? pml::error_of_loss : OMPI_SUCCESS;
+}
+
+void note_refusal() {
+  if (MPI_Comm comm = std::exchange(members_in_call, nullptr))
+    coll::skip_unless_counted(comm, false, true, calls_before);
+}
+
+/// In the other collective reads and writes, each member goes its own way.
+bool watch_refusals() {
+  return wrap_exports({
+      ORRERY_WRAPPER(PMPI_File_open, watch),
+      ORRERY_WRAPPER(PMPI_File_set_view, watch),
+      ORRERY_WRAPPER(PMPI_File_set_size, watch),
+      ORRERY_WRAPPER(PMPI_File_set_atomicity, watch),
+      ORRERY_WRAPPER(PMPI_File_preallocate, watch),
+      ORRERY_WRAPPER(PMPI_File_sync, watch),
+      ORRERY_WRAPPER(PMPI_File_seek_shared, watch),
+      ORRERY_WRAPPER(PMPI_File_read_ordered, watch),
+      ORRERY_WRAPPER(PMPI_File_read_ordered_begin, watch),
+      ORRERY_WRAPPER(PMPI_File_write_ordered, watch),
+      ORRERY_WRAPPER(PMPI_File_write_ordered_begin, watch),
+  });
 }
 
 }  // namespace orrery::mpi::io

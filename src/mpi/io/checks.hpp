@@ -6,9 +6,6 @@
 
 #include "mpi/pml/messenger.hpp"
 
-// This needs the configuration that the header above has brought in.
-#include <ompi/file/file.h>
-
 namespace orrery::mpi::io {
 
 /// Makes a collective call, unless the communicator is broken. If it breaks during the call, so
@@ -36,5 +33,12 @@ void check_calls(MPI_File file);
 
 /// In place of Open MPI's own, which doesn't pass on what the component's close has returned.
 int close_file(MPI_File* file);
+
+/// Tells the other members of a collective call on a file that fails before it has reached them.
+/// Returns whether that worked.
+bool watch_refusals();
+
+/// For a file's error handler that is about to run, and may never return.
+void note_refusal();
 
 }  // namespace orrery::mpi::io

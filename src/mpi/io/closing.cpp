@@ -5,13 +5,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "mpi/io/member_locks.hpp"
 #include "mpi/sharedfp/shared_pointer.hpp"
 
 namespace orrery::mpi::io {
 namespace {
-
-std::atomic<mca_io_base_module_file_close_fn_t> own_close = nullptr;
 
 /// After a loss the members close at different times, so the name may be a newer file's by now.
 void remove_name(const ompio_file_t& state) {
@@ -40,14 +37,14 @@ int close(MPI_File file) {
   }
   // The communicator is the file's own, and ends with it.
   state.f_comm->c_coll->coll_barrier = [](auto...) -> int { return OMPI_SUCCESS; };
-  return own_close.load()(file);
+  return inner<close>.load()(file);
 }
 
 }  // namespace
 
 void take_over_closing(MPI_File file) {
   if (is_ompio(file) && has_orrerys_pointer(state_of(file)))
-    own_close = std::exchange(file->f_io_selected_module.v2_0_0.io_module_file_close, close);
+    put_around<close>(calls_of(file).io_module_file_close);
 }
 
 }  // namespace orrery::mpi::io

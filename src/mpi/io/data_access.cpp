@@ -5,10 +5,10 @@
 #include "mpi/io/take_over.hpp"
 
 #include <algorithm>
+#include <span>
 
 #include "mpi/io/file_lock.hpp"
-#include "mpi/io/member_locks.hpp"
-#include "mpi/io/portions.hpp"
+#include "mpi/io/ompio.hpp"
 #include "mpi/io/unread_rest.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/sharedfp/shared_pointer.hpp"
@@ -16,16 +16,85 @@
 namespace orrery::mpi::io {
 namespace {
 
-using Table = mca_fbtl_base_module_t;
+using DataCalls = mca_fbtl_base_module_t;
 
 thread_local int error_of_access = MPI_SUCCESS;
 
 /// Those of the component 'posix'.
-std::atomic<Table*> own_calls = nullptr;
+std::atomic<DataCalls*> own_calls = nullptr;
 
-/// Those of 'ompio'.
-std::atomic<mca_io_base_module_file_set_atomicity_fn_t> own_set_atomicity = nullptr;
+/// That of 'ompio'.
 std::atomic<mca_common_ompio_get_mca_parameter_value_fn_t> own_get_parameter = nullptr;
+
+// The pieces of one read or write, given to the component 'posix' in portions that it can take.
+//
+// Its data sieving never gets past a piece that is longer than its buffer, and the system moves no
+// more than 2 GB in one call.
+
+using Pieces = std::span<mca_common_ompio_io_array_t>;
+using Transfer = ssize_t (*)(ompio_file_t*);
+
+Pieces pieces_of(const ompio_file_t& state) {
+  return {state.f_io_array, static_cast<std::size_t>(state.f_num_of_io_entries)};
+}
+
+using Piece = Pieces::value_type;
+
+/// A longer piece goes by itself. Open MPI sees no gain in sieving such pieces either.
+constexpr std::size_t longest_among_others = std::size_t{1} << 20;
+constexpr std::size_t longest_portion = std::size_t{1} << 29;
+
+/// How many of the first pieces go together.
+std::size_t count_short_pieces(Pieces pieces) {
+  std::size_t length = 0;
+  const auto ends_portion = [&](const Piece& piece) {
+    length += piece.length;
+    return piece.length > longest_among_others || length > longest_portion;
+  };
+  return std::ranges::find_if(pieces, ends_portion) - pieces.begin();
+}
+
+Piece cut_off_start(Piece& piece) {
+  Piece start = piece;
+  start.length = std::min(piece.length, longest_portion);
+  piece.memory_address = static_cast<char*>(piece.memory_address) + start.length;
+  piece.offset =
+      reinterpret_cast<void*>(reinterpret_cast<std::size_t>(piece.offset) + start.length);
+  piece.length -= start.length;
+  return start;
+}
+
+void set_pieces(ompio_file_t& state, Pieces pieces) {
+  state.f_io_array = pieces.data();
+  state.f_num_of_io_entries = static_cast<int>(pieces.size());
+}
+
+ssize_t transfer_portion(ompio_file_t& state, Transfer transfer, Pieces portion) {
+  const Pieces all = pieces_of(state);
+  set_pieces(state, portion);
+  const ssize_t length = transfer(&state);
+  set_pieces(state, all);
+  return length;
+}
+
+ssize_t transfer_next_portion(ompio_file_t& state, Transfer transfer, Pieces& rest) {
+  if (const std::size_t count = count_short_pieces(rest); count > 0)
+    return transfer_portion(state, transfer, std::exchange(rest, rest.subspan(count)).first(count));
+  Piece start = cut_off_start(rest.front());
+  if (rest.front().length == 0) rest = rest.subspan(1);
+  return transfer_portion(state, transfer, {&start, 1});
+}
+
+/// Returns the bytes that were moved, or a negative error.
+ssize_t transfer_in_portions(ompio_file_t& state, Transfer transfer) {
+  ssize_t whole = 0;
+  for (Pieces rest = pieces_of(state); !rest.empty();) {
+    const ssize_t length = transfer_next_portion(state, transfer, rest);
+    if (length < 0) return length;
+    whole += length;
+  }
+  return whole;
+}
 
 ssize_t length_of_pieces(const ompio_file_t& state) {
   std::size_t length = 0;
@@ -123,8 +192,8 @@ int get_parameter_for_one_cycle(char* name, int length) {
 }
 
 /// Open MPI would divide a large access into cycles, and each would have a lock of its own.
-int set_atomicity(MPI_File file, int flag) {
-  const int error = own_set_atomicity.load()(file, flag);
+int set_atomicity_and_cycles(MPI_File file, int flag) {
+  const int error = inner<set_atomicity_and_cycles>.load()(file, flag);
   OPAL_THREAD_LOCK(&file->f_lock);
   ompio_file_t& state = state_of(file);
   state.f_get_mca_parameter_value =
@@ -158,11 +227,11 @@ void take_over_data_access(MPI_File file) {
   if (!has_descriptor(file)) return;
   ompio_file_t& state = state_of(file);
   own_calls = state.f_fbtl;
-  static Table calls {
+  static DataCalls calls {
     .fbtl_module_init = state.f_fbtl->fbtl_module_init,
     .fbtl_module_finalize = state.f_fbtl->fbtl_module_finalize,
-    .fbtl_preadv = access<&Table::fbtl_preadv, F_RDLCK>,
-    .fbtl_pwritev = access<&Table::fbtl_pwritev, F_WRLCK>,
+    .fbtl_preadv = access<&DataCalls::fbtl_preadv, F_RDLCK>,
+    .fbtl_pwritev = access<&DataCalls::fbtl_pwritev, F_WRLCK>,
 #if OMPI_MAJOR_VERSION >= 5
     // Open MPI's own check takes a lock, which could replace one of the program's.
         .fbtl_check_atomicity = [](ompio_file_t*) { return true; }
@@ -170,8 +239,7 @@ void take_over_data_access(MPI_File file) {
   };
   state.f_fbtl = &calls;
   own_get_parameter = state.f_get_mca_parameter_value;
-  own_set_atomicity =
-      std::exchange(file->f_io_selected_module.v2_0_0.io_module_file_set_atomicity, set_atomicity);
+  put_around<set_atomicity_and_cycles>(calls_of(file).io_module_file_set_atomicity);
 }
 
 int take_error_of_data_access() {

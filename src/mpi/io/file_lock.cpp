@@ -3,12 +3,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <optional>
 #include <string>
 #include <thread>
 
 #include "base/proc_files.hpp"
-#include "mpi/io/open_file_locks.hpp"
 #include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::io {

@@ -9,6 +9,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <tl/expected.hpp>
 #include <vector>
 
@@ -57,5 +58,22 @@ void pause_between_tries();
 /// Fails with one of MPI's errors. A loss counts as reported on that communicator.
 tl::expected<RaisedLocks, int> take_lock(const FileLock& lock, MPI_Comm comm);
 bool release_lock(const FileLock& lock, const RaisedLocks& raised);
+
+// These are in open_file_locks.cpp.
+
+/// Between these two calls, the locks of that descriptor are not the program's.
+void begin_use_of(int descriptor);
+void end_use_of(int descriptor);
+
+/// The locks that the program has set with F_OFD_SETLK. The system names no owner of those, but it
+/// lists them under each descriptor in /proc. This looks for the file's descriptors only once.
+class OpenFileLocks {
+ public:
+  /// The parts of the lock that they are in the way of, each with the descriptor that has it.
+  std::vector<FileLock> in_the_way_of(const FileLock& lock);
+
+ private:
+  std::optional<std::vector<int>> descriptors_;
+};
 
 }  // namespace orrery::mpi::io

@@ -1,17 +1,13 @@
-#include "mpi/io/member_locks.hpp"
-
-// These need the configuration that the header above has brought in.
-extern "C" {
-#include <ompi/mca/osc/osc.h>
-#include <ompi/win/win.h>
-}
+// Keeps the members of a handle apart in atomic mode where they have no side file, so that an
+// access can still go around a program's lock. Each member has a lock, which is that of its part of
+// an empty window. An access takes its own member's, and everybody's only in order to go around.
+#include "mpi/io/take_over.hpp"
 
 #include <map>
 #include <mutex>
 #include <optional>
 
 #include "base/lasting.hpp"
-#include "mpi/io/take_over.hpp"
 
 namespace orrery::mpi::io {
 namespace {

@@ -26,6 +26,12 @@ inline ompio_file_t& state_of(MPI_File file) {
   return reinterpret_cast<mca_common_ompio_data_t*>(file->f_io_selected_data)->ompio_fh;
 }
 
+using Table = mca_io_base_module_2_0_0_t;
+
+inline Table& calls_of(MPI_File file) {
+  return file->f_io_selected_module.v2_0_0;
+}
+
 /// Whether the data is reached by the system's calls, and not through some library.
 inline bool has_descriptor(MPI_File file) {
   return is_ompio(file) &&

@@ -1,4 +1,4 @@
-#include "mpi/io/open_file_locks.hpp"
+#include "mpi/io/file_lock.hpp"
 
 #include <linux/kcmp.h>
 #include <sys/stat.h>

@@ -6,11 +6,6 @@
 namespace orrery::mpi::io {
 namespace {
 
-std::atomic<mca_io_base_module_file_seek_fn_t> own_seek = nullptr;
-std::atomic<mca_io_base_module_file_set_size_fn_t> own_set_size = nullptr;
-std::atomic<mca_io_base_module_file_set_atomicity_fn_t> own_set_atomicity = nullptr;
-std::atomic<mca_io_base_module_file_seek_shared_fn_t> own_seek_shared = nullptr;
-
 int under_mutex(MPI_File file, const auto& call) {
   OPAL_THREAD_LOCK(&file->f_lock);
   const int error = call(state_of(file));
@@ -36,11 +31,11 @@ int write_all(MPI_File file, const void* buffer, int count, MPI_Datatype type, M
 
 /// Open MPI's own misplaces the end of a view.
 int seek(MPI_File file, MPI_Offset offset, int whence) {
-  if (whence != MPI_SEEK_END) return own_seek.load()(file, offset, whence);
+  if (whence != MPI_SEEK_END) return inner<seek>.load()(file, offset, whence);
   MPI_Offset end = 0;
   const int error =
       under_mutex(file, [&](ompio_file_t& state) { return find_end_of_view(state, end); });
-  return error != OMPI_SUCCESS ? error : own_seek.load()(file, end + offset, MPI_SEEK_SET);
+  return error != OMPI_SUCCESS ? error : inner<seek>.load()(file, end + offset, MPI_SEEK_SET);
 }
 
 /// Open MPI's own counts in 32 bits.
@@ -54,17 +49,17 @@ int get_byte_offset(MPI_File file, MPI_Offset position, MPI_Offset* byte) {
 
 int set_size(MPI_File file, MPI_Offset size) {
   if (const int error = require_same(size, 0, state_of(file).f_comm)) return error;
-  return size < 0 ? MPI_ERR_ARG : own_set_size.load()(file, size);
+  return size < 0 ? MPI_ERR_ARG : inner<set_size>.load()(file, size);
 }
 
 int set_atomicity(MPI_File file, int flag) {
   const int error = require_same(flag != 0 ? 1 : 0, 0, state_of(file).f_comm);
-  return error != OMPI_SUCCESS ? error : own_set_atomicity.load()(file, flag);
+  return error != OMPI_SUCCESS ? error : inner<set_atomicity>.load()(file, flag);
 }
 
 int seek_shared(MPI_File file, MPI_Offset offset, int whence) {
   const int error = require_same(offset, whence, state_of(file).f_comm);
-  return error != OMPI_SUCCESS ? error : own_seek_shared.load()(file, offset, whence);
+  return error != OMPI_SUCCESS ? error : inner<seek_shared>.load()(file, offset, whence);
 }
 
 int set_space_aside(int descriptor, MPI_Offset size) {
@@ -88,14 +83,14 @@ int preallocate(MPI_File file, MPI_Offset size) {
 
 void repair_calls(MPI_File file) {
   if (!is_ompio(file)) return;
-  mca_io_base_module_2_0_0_t& table = file->f_io_selected_module.v2_0_0;
+  Table& table = calls_of(file);
   table.io_module_file_read_all = read_all;
   table.io_module_file_write_all = write_all;
   table.io_module_file_get_byte_offset = get_byte_offset;
-  own_seek = std::exchange(table.io_module_file_seek, seek);
-  own_set_size = std::exchange(table.io_module_file_set_size, set_size);
-  own_set_atomicity = std::exchange(table.io_module_file_set_atomicity, set_atomicity);
-  own_seek_shared = std::exchange(table.io_module_file_seek_shared, seek_shared);
+  put_around<seek>(table.io_module_file_seek);
+  put_around<set_size>(table.io_module_file_set_size);
+  put_around<set_atomicity>(table.io_module_file_set_atomicity);
+  put_around<seek_shared>(table.io_module_file_seek_shared);
   if (has_descriptor(file)) table.io_module_file_preallocate = preallocate;
 }
 

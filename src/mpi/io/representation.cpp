@@ -11,12 +11,6 @@
 namespace orrery::mpi::io {
 namespace {
 
-using Table = mca_io_base_module_2_0_0_t;
-
-/// The call that this file has put its own around.
-template <auto entry>
-std::atomic<std::remove_reference_t<decltype(std::declval<Table>().*entry)>> inner = nullptr;
-
 bool is_external32(std::string_view representation) {
   return representation == "external32" || representation == "EXTERNAL32";
 }
@@ -41,8 +35,8 @@ int set_view(MPI_File file, MPI_Offset start, MPI_Datatype unit, MPI_Datatype pa
   MPI_Datatype unit_in_file = in_file(unit);
   MPI_Datatype pattern_in_file = in_file(pattern);
   if (unit_in_file == nullptr || pattern_in_file == nullptr) return MPI_ERR_TYPE;
-  const int error = inner<&Table::io_module_file_set_view>.load()(
-      file, start, unit_in_file, pattern_in_file, representation, hints);
+  const int error =
+      inner<set_view>.load()(file, start, unit_in_file, pattern_in_file, representation, hints);
   if (error != OMPI_SUCCESS || twins.empty()) return error;
   remember(state_of(file).f_etype, unit);
   remember(state_of(file).f_orig_filetype, pattern);
@@ -50,7 +44,7 @@ int set_view(MPI_File file, MPI_Offset start, MPI_Datatype unit, MPI_Datatype pa
 }
 
 int get_type_extent(MPI_File file, MPI_Datatype type, MPI_Aint* extent) {
-  const auto call = inner<&Table::io_module_file_get_type_extent>.load();
+  const auto call = inner<get_type_extent>.load();
   if (!shrinks(state_of(file).f_datarep, type)) return call(file, type, extent);
   const OwnedType twin = external32_twin(type);
   return twin ? call(file, twin.get(), extent) : MPI_ERR_TYPE;
@@ -81,10 +75,14 @@ void count_in_memory(MPI_Status& status, MPI_Datatype type) {
         status._ucount / size * type->super.size + length_of_start(status._ucount % size, type);
 }
 
+/// The call that `access` has been put around.
+template <auto entry>
+std::atomic<std::remove_reference_t<decltype(std::declval<Table>().*entry)>> inner_access = nullptr;
+
 /// A status must count bytes in memory.
 template <auto entry, typename... Arguments>
 int access(MPI_File file, Arguments... arguments) {
-  const auto call = inner<entry>.load();
+  const auto call = inner_access<entry>.load();
   if (!is_external32(state_of(file).f_datarep)) return call(file, arguments...);
   std::tuple all(arguments...);
   MPI_Datatype type = std::get<MPI_Datatype>(all);
@@ -104,7 +102,7 @@ int access(MPI_File file, Arguments... arguments) {
 
 template <auto... entries>
 void wrap_accesses(Table& table) {
-  ((inner<entries> = table.*entries), ...);
+  ((inner_access<entries> = table.*entries), ...);
   ((table.*entries = access<entries>), ...);
 }
 
@@ -118,10 +116,9 @@ MPI_Offset size_in_file(const ompio_file_t& state, MPI_Datatype type) {
 /// The nonblocking and split calls are made of the blocking ones.
 void take_over_representation(MPI_File file) {
   if (!is_ompio(file)) return;
-  Table& table = file->f_io_selected_module.v2_0_0;
-  inner<& Table::io_module_file_set_view> = std::exchange(table.io_module_file_set_view, set_view);
-  inner<& Table::io_module_file_get_type_extent> =
-      std::exchange(table.io_module_file_get_type_extent, get_type_extent);
+  Table& table = calls_of(file);
+  put_around<set_view>(table.io_module_file_set_view);
+  put_around<get_type_extent>(table.io_module_file_get_type_extent);
   wrap_accesses<&Table::io_module_file_read, &Table::io_module_file_write,
                 &Table::io_module_file_read_at, &Table::io_module_file_write_at,
                 &Table::io_module_file_read_all, &Table::io_module_file_write_all,

@@ -9,8 +9,6 @@
 namespace orrery::mpi::io {
 namespace {
 
-using Table = mca_io_base_module_2_0_0_t;
-
 int free_request(MPI_Request* handle) {
   MPI_Request request = std::exchange(*handle, MPI_REQUEST_NULL);
   OMPI_REQUEST_FINI(request);
@@ -33,7 +31,7 @@ MPI_Request ended_request(MPI_File file, const MPI_Status& status) {
 template <auto blocking, typename... Arguments>
 int do_at_once(MPI_File file, MPI_Request* request, Arguments... arguments) {
   MPI_Status status = ompi_status_empty;
-  const int error = (file->f_io_selected_module.v2_0_0.*blocking)(file, arguments..., &status);
+  const int error = (calls_of(file).*blocking)(file, arguments..., &status);
   *request = error == OMPI_SUCCESS ? ended_request(file, status) : MPI_REQUEST_NULL;
   return error;
 }
@@ -58,7 +56,13 @@ int begin(MPI_File file, Arguments... arguments) {
   return error;
 }
 
-void take_over_reads(Table& table) {
+}  // namespace
+
+/// A nonblocking collective must not wait for the other members, so each does its own part.
+void take_over_requests(MPI_File file) {
+  if (!is_ompio(file)) return;
+  state_of(file).f_split_coll_req = MPI_REQUEST_NULL;
+  Table& table = calls_of(file);
   table.io_module_file_iread = start<&Table::io_module_file_read>;
   table.io_module_file_iread_all = start<&Table::io_module_file_read>;
   table.io_module_file_iread_shared = start<&Table::io_module_file_read_shared>;
@@ -67,9 +71,6 @@ void take_over_reads(Table& table) {
   table.io_module_file_read_all_begin = begin<&Table::io_module_file_read>;
   table.io_module_file_read_at_all_begin = begin<&Table::io_module_file_read_at>;
   table.io_module_file_read_ordered_begin = begin<&Table::io_module_file_read_ordered>;
-}
-
-void take_over_writes(Table& table) {
   table.io_module_file_iwrite = start<&Table::io_module_file_write>;
   table.io_module_file_iwrite_all = start<&Table::io_module_file_write>;
   table.io_module_file_iwrite_shared = start<&Table::io_module_file_write_shared>;
@@ -78,16 +79,6 @@ void take_over_writes(Table& table) {
   table.io_module_file_write_all_begin = begin<&Table::io_module_file_write>;
   table.io_module_file_write_at_all_begin = begin<&Table::io_module_file_write_at>;
   table.io_module_file_write_ordered_begin = begin<&Table::io_module_file_write_ordered>;
-}
-
-}  // namespace
-
-/// A nonblocking collective must not wait for the other members, so each does its own part.
-void take_over_requests(MPI_File file) {
-  if (!is_ompio(file)) return;
-  state_of(file).f_split_coll_req = MPI_REQUEST_NULL;
-  take_over_reads(file->f_io_selected_module.v2_0_0);
-  take_over_writes(file->f_io_selected_module.v2_0_0);
 }
 
 }  // namespace orrery::mpi::io

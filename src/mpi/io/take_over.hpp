@@ -1,9 +1,23 @@
 // What Orrery puts in place of Open MPI's calls on a file, or around them. Each file says why.
 #pragma once
 
+#include <atomic>
+#include <functional>
+#include <utility>
+
+#include "mpi/io/file_lock.hpp"
 #include "mpi/io/ompio.hpp"
 
 namespace orrery::mpi::io {
+
+/// The call that `wrapper` has been put around. All files have the same.
+template <auto wrapper>
+inline std::atomic<decltype(wrapper)> inner = nullptr;
+
+template <auto wrapper>
+void put_around(decltype(wrapper)& entry) {
+  inner<wrapper> = std::exchange(entry, wrapper);
+}
 
 // agreement.cpp
 /// The members go on only if all of them can, and only once all have come this far.
@@ -30,13 +44,14 @@ void take_over_data_access(MPI_File file);
 /// Why this thread has left out or failed in reads or writes, since it last asked.
 int take_error_of_data_access();
 
-// displacement.cpp
-/// It leaves the call alone if the program has chosen components that keep no shared pointer.
-void take_over_current_displacement(MPI_File file);
+// member_locks.cpp
+/// These two are collective. If the locks can't be made, the accesses do without.
+void make_member_locks(ompio_file_t& state);
+void free_member_locks(const ompio_file_t& state);
 
-// failed_views.cpp
-/// This must come after everything else that is put around the call, so that it sees the outcome.
-void undo_failed_views(MPI_File file);
+/// Calls `access` until that returns another outcome than `held_by_a_program`, or fails with one of
+/// MPI's errors.
+int under_member_locks(const ompio_file_t& state, const std::function<int(AtProgramsLock)>& access);
 
 // repairs.cpp
 void repair_calls(MPI_File file);
@@ -52,7 +67,13 @@ void take_over_representation(MPI_File file);
 /// A call that fails leaves no request, and needs no end.
 void take_over_requests(MPI_File file);
 
-// view.cpp
+// views.cpp
+/// It leaves the call alone if the program has chosen components that keep no shared pointer.
+void take_over_current_displacement(MPI_File file);
+
+/// This must come after everything else that is put around the call, so that it sees the outcome.
+void undo_failed_views(MPI_File file);
+
 /// Finds the first position of the view that is past all of the file's data, in units of the view.
 int find_end_of_view(ompio_file_t& state, MPI_Offset& end);
 

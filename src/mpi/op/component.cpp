@@ -1,7 +1,7 @@
 // A component for the predefined reduction operators. It puts Orrery's kernels into Open MPI's
 // tables, through which every reduction goes. Several datatypes share each entry of those tables,
 // such as MPI_REAL16 and MPI_LONG_DOUBLE, so an entry chooses by the datatype that it is given.
-#include "mpi/op/kernels.hpp"
+#include "mpi/op/arithmetic.hpp"
 #include "mpi/version.hpp"
 
 // These need the configuration that the headers above have brought in.
@@ -81,8 +81,6 @@ extern "C" {
 [[gnu::visibility("default")]] ompi_op_base_component_t mca_op_orrery_component{
     .opc_version = {OMPI_OP_BASE_VERSION_1_0_0, .mca_component_name = "orrery",
                     .mca_register_component_params = orrery::mpi::require_own_version},
-    .opc_init_query = [](bool /*progress_threads*/, bool /*threads*/) -> int {
-      return OMPI_SUCCESS;
-    },
+    .opc_init_query = orrery::mpi::nothing,
     .opc_op_query = orrery::mpi::op::offer_module};
 }

@@ -12,8 +12,8 @@
 #include <chrono>
 #include <vector>
 
+#include "mpi/open_mpi.hpp"
 #include "mpi/osc/lookout.hpp"
-#include "mpi/osc/open_mpi.hpp"
 #include "mpi/osc/service.hpp"
 
 namespace orrery::mpi::osc {

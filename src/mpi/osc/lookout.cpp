@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "mpi/modex.hpp"
-#include "mpi/osc/open_mpi.hpp"
+#include "mpi/open_mpi.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::mpi::osc {

@@ -3,9 +3,6 @@
 #include "mpi/exports.hpp"
 #include "mpi/osc/module.hpp"
 
-// This needs the configuration that the header above has brought in.
-#include <ompi/runtime/params.h>
-
 namespace orrery::mpi::osc {
 namespace {
 

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <vector>
 
-#include "mpi/osc/open_mpi.hpp"
+#include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::osc {
 

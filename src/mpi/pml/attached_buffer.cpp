@@ -1,10 +1,5 @@
 #include "mpi/pml/attached_buffer.hpp"
 
-#include "mpi/open_mpi.hpp"
-
-// This needs the configuration that the header above has brought in.
-#include <ompi/mca/pml/base/pml_base_bsend.h>
-
 #include <algorithm>
 #include <atomic>
 #include <climits>
@@ -13,6 +8,7 @@
 
 #include "base/error_deadline.hpp"
 #include "mpi/interposition.hpp"
+#include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::pml {
 namespace {

@@ -1,7 +1,5 @@
 #include "mpi/pml/calls.hpp"
 
-#include <ompi/message/message.h>
-
 #include "mpi/pml/messenger.hpp"
 #include "mpi/pml/repairs.hpp"
 #include "mpi/pml/reports.hpp"

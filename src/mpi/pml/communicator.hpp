@@ -14,9 +14,6 @@
 #include "mpi/pml/generations.hpp"
 #include "mpi/pml/peers.hpp"
 
-// This needs the configuration that the headers above have brought in.
-#include <ompi/mca/coll/base/coll_tags.h>
-
 namespace orrery::mpi::pml {
 
 /// Open MPI's collectives are made of messages with such tags.

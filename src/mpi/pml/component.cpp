@@ -8,7 +8,6 @@
 #include "mpi/pml/calls.hpp"
 #include "mpi/pml/component.hpp"
 #include "mpi/pml/messenger.hpp"
-#include "mpi/pml/redirection.hpp"
 #include "mpi/pml/reports.hpp"
 #include "mpi/pml/topologies.hpp"
 #include "mpi/pml/waits.hpp"
@@ -37,7 +36,7 @@ int enable(bool /*enabled*/) {
     return complain(met.error().message());
   }
   if (!take_over_creation() || !take_over_topologies() || !take_over_waits() ||
-      !replace_final_fence(bid_farewell)) {
+      !replace_final_fence()) {
     return complain(
         "MPI over Orrery must redirect some of Open MPI's functions. That needs its component "
         "'patcher', and a system that lets a process change its own code");

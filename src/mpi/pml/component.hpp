@@ -17,8 +17,8 @@ bool bid_farewell();
 void advance_farewell();
 
 // final_fence.cpp
-/// Has MPI_Finalize call `meet` instead, and fail if that returns false. Returns whether it can.
-bool replace_final_fence(bool (*meet)());
+/// Has MPI_Finalize call `bid_farewell` instead, and fail if that does. Returns whether it can.
+bool replace_final_fence();
 
 /// For the end of the messaging component, which passes on the result.
 int restore_final_fence();
@@ -26,5 +26,11 @@ int restore_final_fence();
 // numbering_turn.cpp
 /// For each step of progress. It frees the turn whenever the count of `failures` has changed.
 void free_numbering_turn(std::uint64_t failures);
+
+// redirection.cpp
+/// Returns whether that worked. The function is Open MPI's own, even if a profiling library has one
+/// of that name. Nothing can call it afterwards.
+bool redirect(const char* name, const void* replacement);
+void end_redirections();
 
 }  // namespace orrery::mpi::pml

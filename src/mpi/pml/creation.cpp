@@ -5,25 +5,89 @@
 // are redirected. So are MPI_Comm_disconnect and MPI_File_close, for the sake of their errors.
 #include "mpi/pml/component.hpp"
 
-#include "mpi/pml/calls.hpp"
-
-// These need the configuration that the header above has brought in.
-#include <ompi/errhandler/errhandler.h>
-#include <ompi/mca/coll/base/base.h>
-
 #include <algorithm>
 #include <atomic>
+#include <bit>
 #include <cstdio>
+#include <optional>
+#include <vector>
 
 #include "mpi/io/checks.hpp"
 #include "mpi/numbers.hpp"
-#include "mpi/pml/assembly.hpp"
+#include "mpi/pml/calls.hpp"
 #include "mpi/pml/fortran_waits.hpp"
 #include "mpi/pml/messenger.hpp"
-#include "mpi/pml/redirection.hpp"
+#include "orrery/orrery.hpp"
 
 namespace orrery::mpi::pml {
 namespace {
+
+/// The ranks that are making a communicator, and have none yet on which to agree.
+///
+/// Their messages fail as a collective's do: for good and at every member, once one is lost. So
+/// nobody waits for a member that has already given up.
+class Assembly {
+ public:
+  struct Range {
+    std::uint32_t lowest;
+    std::uint32_t highest;
+  };
+
+  /// `members` are ranks of the world, in any order. `purpose` tells apart the assemblies that the
+  /// same members hold at one time. The loss of a bystander fails it too.
+  Assembly(std::vector<Rank> members, std::uint64_t purpose, std::vector<Rank> bystanders = {});
+
+  /// Returns the range of all the members' values, or nothing if one has been lost.
+  [[nodiscard]] std::optional<Range> compare(std::uint32_t value) const;
+  /// It is the same at every member, and tells assemblies apart.
+  [[nodiscard]] Tag tag() const { return tag_; }
+
+ private:
+  [[nodiscard]] std::optional<Range> trade(Range own, std::size_t distance) const;
+
+  std::vector<Rank> members_;  ///< In order.
+  std::vector<Rank> needed_;   ///< With the bystanders, and in order.
+  std::size_t own_place_ = 0;
+  Tag tag_;
+};
+
+/// The tag depends on all that are needed, so no later assembly finds what a failed one has left.
+Assembly::Assembly(std::vector<Rank> members, std::uint64_t purpose, std::vector<Rank> bystanders)
+    : members_(std::move(members)), needed_(std::move(bystanders)) {
+  std::ranges::sort(members_);
+  std::ranges::copy(members_, std::back_inserter(needed_));
+  std::ranges::sort(needed_);
+  const Rank self{ompi_comm_rank(MPI_COMM_WORLD)};
+  own_place_ = std::ranges::find(members_, self) - members_.begin();
+  tag_ = Tag{hash_of(needed_, hash_of(members_, purpose))};
+}
+
+/// By dissemination. It does no harm that a member's value may be counted twice.
+std::optional<Assembly::Range> Assembly::compare(std::uint32_t value) const {
+  Range range{value, value};
+  for (std::size_t distance = 1; distance < members_.size(); distance *= 2) {
+    const std::optional<Range> heard = trade(range, distance);
+    if (!heard) return std::nullopt;
+    range = {std::min(range.lowest, heard->lowest), std::max(range.highest, heard->highest)};
+  }
+  return range;
+}
+
+std::optional<Assembly::Range> Assembly::trade(Range own, std::size_t distance) const {
+  Messenger& messenger = *Messenger::instance;
+  if (messenger.divided(needed_)) return std::nullopt;
+  const std::size_t size = members_.size();
+  const Rank to = members_[(own_place_ + distance) % size];
+  const Rank from = members_[(own_place_ + size - distance) % size];
+  Request receive = messenger.trade(to, from, tag_, std::bit_cast<std::uint64_t>(own));
+  while (!receive.test()) {
+    if (messenger.divided(needed_)) return std::nullopt;
+    opal_progress();
+  }
+  const Result<Completion> heard = receive.wait();
+  if (!heard) return std::nullopt;
+  return std::bit_cast<Range>(heard->immediate);
+}
 
 using Outcome = tl::expected<MPI_Comm, int>;
 

@@ -1,14 +1,10 @@
 // The ranks' meeting over Orrery in MPI_Finalize.
 #include "mpi/pml/component.hpp"
 
-#include "mpi/pml/calls.hpp"
-
-// This needs the configuration that the header above has brought in.
-#include <ompi/runtime/mpiruntime.h>
-
 #include <functional>
 #include <thread>
 
+#include "mpi/pml/calls.hpp"
 #include "mpi/pml/messenger.hpp"
 #include "mpi/told_loss.hpp"
 

@@ -1,24 +1,16 @@
 // MPI_Finalize has the ranks meet through the launcher, which waits for ever for a lost rank.
 #include "mpi/pml/component.hpp"
 
-#include "mpi/open_mpi.hpp"
-
-// These need the configuration that the header above has brought in.
-#include <ompi/errhandler/errcode.h>
-#include <ompi/errhandler/errhandler.h>
-#include <ompi/runtime/mpiruntime.h>
-#include <ompi/runtime/params.h>
-
 #include <cstdio>
 #include <utility>
 
 #include "mpi/interposition.hpp"
+#include "mpi/open_mpi.hpp"
 #include "mpi/pml/transfer.hpp"
 
 namespace orrery::mpi::pml {
 namespace {
 
-bool (*meet_instead)() = nullptr;
 bool has_failed = false;
 
 /// Open MPI's MPI_Finalize calls no error handler. The handler may call MPI, which refuses that
@@ -35,7 +27,7 @@ void report_failure() {
 /// Returns whether this fence was the final one.
 bool meet_if_final() {
   if (ompi_mpi_state < OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT) return false;
-  has_failed = !meet_instead();
+  has_failed = !bid_farewell();
   if (has_failed) report_failure();
   return true;
 }
@@ -92,8 +84,7 @@ void give_back() {}
 
 }  // namespace
 
-bool replace_final_fence(bool (*meet)()) {
-  meet_instead = meet;
+bool replace_final_fence() {
   ompi_async_mpi_finalize = false;
   return take_over();
 }

@@ -1,8 +1,5 @@
 #include "mpi/pml/generations.hpp"
 
-// This needs the configuration that the header above has brought in.
-#include <ompi/runtime/mpiruntime.h>
-
 #include "mpi/numbers.hpp"
 
 namespace orrery::mpi::pml {

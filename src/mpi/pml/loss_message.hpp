@@ -10,9 +10,6 @@
 #include "mpi/open_mpi.hpp"
 #include "orrery/orrery.hpp"
 
-// This needs the configuration that the headers above have brought in.
-#include <ompi/errhandler/errcode.h>
-
 namespace orrery::mpi::pml {
 
 /// Any thread may use it.

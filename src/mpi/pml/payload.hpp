@@ -5,6 +5,7 @@
 
 #include "mpi/open_mpi.hpp"
 #include "mpi/pml/attached_buffer.hpp"
+#include "orrery/layout.hpp"
 #include "orrery/orrery.hpp"
 
 namespace orrery::mpi::pml {
@@ -40,6 +41,16 @@ class Payload {
   std::size_t length_;
   void* copy_ = nullptr;
   Room room_;  ///< That of the copy, if it is a buffered send's.
+};
+
+/// A buffer of a non-contiguous datatype, as one of Orrery's strided buffers.
+struct Strided {
+  /// Nothing if the type nests too deeply, or if a list of its blocks would outweigh a packed copy.
+  /// The data must not be empty.
+  static std::optional<Strided> of(void* buffer, std::size_t count, MPI_Datatype type);
+
+  Bytes array;
+  Layout layout;
 };
 
 }  // namespace orrery::mpi::pml

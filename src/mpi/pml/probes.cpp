@@ -1,8 +1,5 @@
 #include "mpi/pml/calls.hpp"
 
-// These need the configuration that the header above has brought in.
-#include <ompi/message/message.h>
-
 #include "mpi/pml/messenger.hpp"
 
 namespace orrery::mpi::pml {

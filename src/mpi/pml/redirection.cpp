@@ -1,12 +1,6 @@
-#include "mpi/pml/redirection.hpp"
-
-#include "base/lasting.hpp"
-#include "mpi/interposition.hpp"
-#include "mpi/machine_code.hpp"
-#include "mpi/open_mpi.hpp"
-
-// This needs the configuration that the header above has brought in.
-#include <opal/mca/patcher/base/base.h>
+// Replaces functions of Open MPI's that no component can, by the means with which Open MPI itself
+// redirects functions of the C library.
+#include "mpi/pml/component.hpp"
 
 #include <dlfcn.h>
 
@@ -14,6 +8,11 @@
 #include <cstdint>
 #include <cstdio>
 #include <utility>
+
+#include "base/lasting.hpp"
+#include "mpi/interposition.hpp"
+#include "mpi/machine_code.hpp"
+#include "mpi/open_mpi.hpp"
 
 namespace orrery::mpi::pml {
 namespace {

@@ -1,8 +1,5 @@
 #include "mpi/pml/reports.hpp"
 
-// This needs the configuration that the header above has brought in.
-#include <ompi/errhandler/errhandler.h>
-
 #include <algorithm>
 #include <array>
 #include <memory>
@@ -13,7 +10,7 @@
 #include "mpi/coll/request.hpp"
 #include "mpi/coll/supervisor.hpp"
 #include "mpi/interposition.hpp"
-#include "mpi/io/refusals.hpp"
+#include "mpi/io/checks.hpp"
 #include "mpi/pml/fortran_waits.hpp"
 #include "mpi/pml/messenger.hpp"
 

@@ -1,10 +1,5 @@
 #include "mpi/pml/topologies.hpp"
 
-// These need the configuration that the header above has brought in.
-#include <ompi/errhandler/errhandler.h>
-#include <ompi/info/info.h>
-#include <ompi/mca/topo/base/base.h>
-
 #include <algorithm>
 #include <cstdint>
 #include <cstdio>
@@ -15,8 +10,8 @@
 
 #include "mpi/exports.hpp"
 #include "mpi/hook/repairs.hpp"
+#include "mpi/pml/component.hpp"
 #include "mpi/pml/messenger.hpp"
-#include "mpi/pml/redirection.hpp"
 
 namespace orrery::mpi::pml {
 namespace {

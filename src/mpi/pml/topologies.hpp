@@ -6,9 +6,6 @@
 
 #include "mpi/open_mpi.hpp"
 
-// This needs the configuration that the header above has brought in.
-#include <ompi/mca/topo/topo.h>
-
 namespace orrery::mpi::pml {
 
 /// MPI_Dist_graph_create, over any component for messages.

@@ -11,7 +11,6 @@
 #include "mpi/completion.hpp"
 #include "mpi/pml/communicator.hpp"
 #include "mpi/pml/payload.hpp"
-#include "mpi/pml/strided.hpp"
 
 namespace orrery::mpi::pml {
 

@@ -1,8 +1,5 @@
 #include "mpi/pml/waiter.hpp"
 
-// This needs the configuration that the header above has brought in.
-#include <ompi/runtime/mpiruntime.h>
-
 namespace orrery::mpi::pml {
 namespace {
 

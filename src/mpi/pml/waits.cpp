@@ -1,11 +1,5 @@
 #include "mpi/pml/waits.hpp"
 
-#include "mpi/pml/waiter.hpp"
-
-// These need the configuration that the header above has brought in.
-#include <ompi/errhandler/errhandler.h>
-#include <ompi/request/grequest.h>
-
 #include <algorithm>
 #include <numeric>
 #include <span>
@@ -14,9 +8,10 @@
 
 #include "mpi/exports.hpp"
 #include "mpi/pml/await_success.hpp"
+#include "mpi/pml/component.hpp"
 #include "mpi/pml/fortran_waits.hpp"
-#include "mpi/pml/redirection.hpp"
 #include "mpi/pml/reports.hpp"
+#include "mpi/pml/waiter.hpp"
 
 namespace orrery::mpi::pml {
 namespace {

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Bug: Ranks run under `gdb -batch -ex run`, as for backtraces. After a Ctrl-Z of 5 s the job ends with 137.
 # Promise: docs/running.md: "Ctrl-Z suspends ranks and agents together, and a job on one host survives that for any time." (R3)
-# Cause: suspend_children (src/launch/descendants.cpp:52) leaves a traced process running, and its keeper kills the stopped agent after 3.5 s.
+# Cause: suspend_children (src/launch/children.cpp) leaves a traced process running, and its keeper kills the stopped agent after 3.5 s.
 #   With CONTROL=1 there is no Ctrl-Z.
 . "$(dirname "$0")/../../lib.sh"
 command -v gdb > /dev/null || lacks "gdb"

@@ -2,7 +2,7 @@
 # Bug: A rank's child ends during a Ctrl-Z, and its id passes to a process outside the job. The launcher stops that one, and never resumes it.
 # Found by: a review of every signal that the launcher sends, by a model.
 # Promise: docs/running.md: "Ctrl-Z suspends ranks and agents together". Nothing else on the host is the job's to stop.
-# Cause: suspend_children (src/launch/descendants.cpp) lists the children, waits for up to 1 s for their parent to stop, and signals by the list.
+# Cause: suspend_children (src/launch/children.cpp) lists the children, waits for up to 1 s for their parent to stop, and signals by the list.
 #   The case runs in a namespace where it can choose ids. With CONTROL=1 the stranger gets another id.
 . "$(dirname "$0")/../../lib.sh"
 unshare --net --pid --fork --mount-proc sh -c 'echo 100 > /proc/sys/kernel/ns_last_pid' || lacks "PID namespaces in which ids can be chosen"

@@ -6,7 +6,7 @@
 # Kind: false error
 # Takes: plain use
 # Promise: docs/running.md: the search "leaves alone a program that never calls `MPI_Init`", and a job whose ranks all succeed ends with 0.
-# Cause: find_outsiders in src/launch/mpi/outsiders.cpp takes any process that writes to a pipe of a rank for one that a daemon has started for that rank, even
+# Cause: find_outsiders in src/launch/mpi/singleton_search.cpp takes any process that writes to a pipe of a rank for one that a daemon has started for that rank, even
 #   if it is older than the launcher. SingletonSearch::conclude then fails the job.
 # Fix: Pass over a process that started before the rank did, or whose parent is an ancestor of the launcher.
 # Seen: 6 of 6 runs. The control, with a producer without MPI: 0 of 3. At 1eade504: 0 of 3.

@@ -4,7 +4,7 @@
 # Kind: untrue report, minor
 # Takes: one fault
 # Promise: docs/inspecting.md: "A team's steps are numbered in the order taken, through all its generations", and the five slowest are explained.
-# Cause: find_series (src/cli/trace/step_marks.cpp) takes all marks for one generation if no process has marked at two endpoints.
+# Cause: find_series (src/cli/trace/critical_path.cpp) takes all marks for one generation if no process has marked at two endpoints.
 #   With CONTROL=1 there are two slots, so one process works in both generations.
 . "$(dirname "$0")/../../lib.sh"
 native ranks.cpp

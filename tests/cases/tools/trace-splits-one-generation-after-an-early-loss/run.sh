@@ -5,7 +5,7 @@
 # Kind: untrue report, minor
 # Takes: one fault
 # Promise: docs/inspecting.md: "A step ends when the last rank marks it", and "A team's steps are numbered in the order taken".
-# Cause: since 8419dc14, find_series (src/cli/trace/step_marks.cpp) guesses the generations from the overlap of the marks after any recovery.
+# Cause: since 8419dc14, find_series (src/cli/trace/critical_path.cpp) guesses the generations from the overlap of the marks after any recovery.
 #   With CONTROL=1 nobody is killed.
 . "$(dirname "$0")/../../lib.sh"
 native ranks.cpp

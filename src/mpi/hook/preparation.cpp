@@ -1,22 +1,24 @@
-// Open MPI's TCP transport can be told an interface, but not which of its addresses to use. It
-// sends from the first, which may lead nowhere.
+// Prepares Open MPI at the start of MPI_Init, before it opens its other components.
 #include "mpi/hook/repairs.hpp"
-
-#include "mpi/open_mpi.hpp"
-
-// This needs the configuration that the header above has brought in.
-#include <opal/mca/if/if.h>
 
 #include <netdb.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "base/open_mpi_parameters.hpp"
+
 namespace orrery::mpi::hook {
 namespace {
+
+void set_defaults(std::span<const open_mpi_parameters::Parameter> parameters) {
+  for (const auto& [name, value] : parameters)
+    ::setenv((std::string("OMPI_MCA_") + name).c_str(), value, 0);
+}
 
 std::string address_of(const opal_if_t* entry) {
   std::array<char, NI_MAXHOST> text{};
@@ -29,6 +31,19 @@ std::string address_of(const opal_if_t* entry) {
 
 }  // namespace
 
+/// This is for a rank that `orrery run` has not started.
+void select_orrery() {
+  const char* named = std::getenv("OMPI_MCA_pml");
+  const std::string_view choice = named != nullptr ? named : "orrery";
+  if (choice != "orrery" && choice != open_mpi_parameters::orrery_or_ob1) return;
+  ::setenv("OMPI_MCA_pml", "orrery", 1);
+  set_defaults(open_mpi_parameters::for_right_answers);
+  set_defaults(open_mpi_parameters::for_components);
+  set_defaults(open_mpi_parameters::for_messages_over_orrery);
+}
+
+/// Open MPI's TCP transport can be told an interface, but not which of its addresses to use. It
+/// sends from the first, which may lead nowhere.
 void hide_other_addresses() {
   const char* named = std::getenv("OMPI_MCA_hook_orrery_address");
   if (named == nullptr) return;
