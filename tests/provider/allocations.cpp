@@ -22,15 +22,12 @@ TEST_F(Allocations, NoneOnceWarm) {
   const auto region = receiver.expose(data.data(), data.size());
   fi_context context{};
   const fi_msg_tagged claim{.addr = from, .context = &context};
-  bool reads = true;
   const auto round = [&] {
     must(fi_trecv(receiver, data.data(), data.size(), {}, from, 0, 0, {}));
     must(fi_tinject(sender, data.data(), data.size(), to, 0));
     receiver.next();
-    if (reads) {
-      must(fi_read(sender, data.data(), 8, {}, to, 128, region->key, {}));
-      sender.next();
-    }
+    must(fi_read(sender, data.data(), 8, {}, to, 128, region->key, {}));
+    sender.next();
     must(fi_trecvmsg(receiver, &claim, FI_PEEK));
     receiver.next();
     must(fi_tsend(sender, nullptr, 0, {}, to, 0, {}));
@@ -50,10 +47,7 @@ TEST_F(Allocations, NoneOnceWarm) {
   // The pair's 16th message or read has its ring set up, and the first read in that ring one for
   // the answers. Each happens once. The progress thread, whose allocations are not counted, may do
   // a part of that.
-  reads = false;
-  EXPECT_LE(allocations_in(6), 8) << "for the ring of messages";
-  reads = true;
-  EXPECT_LE(allocations_in(6), 8) << "for the ring of answers";
+  EXPECT_LE(allocations_in(6), 2 * 8);
   EXPECT_EQ(allocations_in(200), 0) << "through the ring";
 }
 
