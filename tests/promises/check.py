@@ -9,8 +9,11 @@ import sys
 sys.dont_write_bytecode = True
 import borders
 import endpoint_plants
+import feature_rules
 import rank_plants
+import rerun_rules
 import team_rules
+import thread_rules
 from endpoint_rules import EndpointRules
 from mpi_rules import MpiRules
 from rank_rules import RankRules
@@ -23,6 +26,8 @@ CHECKS = dict(
     endpoints=(EndpointRules, endpoint_plants.selftest),
     mpi=(MpiRules, endpoint_plants.selftest),
     team=(team_rules.TeamRules, team_rules.selftest),
+    threads=(thread_rules.ThreadRules, thread_rules.selftest),
+    rerun=(rerun_rules.RerunRules, rerun_rules.selftest),
 )
 
 
@@ -31,6 +36,9 @@ def report(folder, only=None):
     run, ops, stalls = load(folder)
     judge, selftest = CHECKS[run["workload"]]
     check, rules = judge(run, ops, stalls), collections.Counter()
+    features = feature_rules.FeatureRules(run, ops, stalls)
+    check.violations += features.violations
+    check.judged.update(features.judged)
     for promise, rule, text in check.violations:
         rules[rule] += 1
         if rules[rule] <= (3 if not only else 40 * rule.startswith(only)):
@@ -112,7 +120,9 @@ def report(folder, only=None):
         host_stalls=len(stalls),
     )
     summary["planted"], summary["planted_missed"] = selftest(run, ops, stalls, check)
-    summary["planted_missed"] += borders.misjudged()
+    planted, missed = feature_rules.selftest(run, ops, stalls, features)
+    summary["planted"] += planted
+    summary["planted_missed"] += missed + borders.misjudged()
     print(json.dumps(summary))
     return int(bool(check.violations or summary["planted_missed"]))
 

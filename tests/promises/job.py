@@ -1,4 +1,5 @@
 """A job with one network namespace for each machine, and the faults that befall it."""
+import collections
 import contextlib
 import glob
 import itertools
@@ -12,6 +13,7 @@ import sys
 import threading
 import time
 
+from cores import CoreWatch
 from path_rules import PATHS
 
 (
@@ -19,17 +21,18 @@ from path_rules import PATHS
     END_AT,
     STORM,
     LAST_ERROR,
-    _,
+    LIVES,
     _,
     DRAIN,
     TRAP_PROCESS,
     TRAP_SIGNAL,
     TRAP_RANK,
     TRAP_FIRED,
+    CHANGING,
 ) = range(
-    11
+    12
 )  # Words of the workload's Board.
-COMMAND, PROCESS, AGENT, EXPOSURE, LEFT_AT, STARTING = range(6)
+COMMAND, PROCESS, AGENT, EXPOSURE, LEFT_AT, STARTING, SLOT = range(7)
 EMPTIED = 16 + 8 * 256 + 256
 SLOWNESS = EMPTIED + 3 * 256
 PATH_COUNTS = SLOWNESS + 3 * 256
@@ -88,7 +91,8 @@ class Job:
         self.prefix, self.tables = f"fck{os.getpid()}", itertools.count()
         self.launchers, self.ports, self.secret = {}, {}, os.urandom(16).hex()
         self.drains, self.starts, self.trap, self.moved = [], [], threading.Lock(), set()
-        self.long_drains, self.polled = 0, {}
+        self.long_drains, self.polled, self.seen = 0, {}, collections.Counter()
+        self.number, self.slots, self.watch = 0, None, None
         with open(f"{folder}/board", "w+b") as file:
             file.truncate(4 << 20)
             self.board = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
@@ -96,6 +100,13 @@ class Job:
     @property
     def paths(self):
         return dict(zip(PATHS, self.board[PATH_COUNTS:]))
+
+    @property
+    def moves(self):
+        """The slow machine, the step and the generation of each change that a launcher has told of."""
+        text = "".join(open(path, errors="replace").read() for path in glob.glob(f"{self.folder}/machine-*.log"))
+        found = re.findall(r"moved the work of slow machine (\d+) .* at step (\d+) .* as generation (\d+)", text)
+        return [list(map(int, move)) for move in found]
 
     def inside(self, machine):
         return f"nsenter --net=/run/netns/{self.prefix}-{machine} "
@@ -111,6 +122,17 @@ class Job:
 
     def word(self, rank, field):
         return 16 + 8 * rank + field
+
+    def process_of(self, rank):
+        return self.board[self.word(rank, PROCESS)]
+
+    def cores(self, m):
+        o, cores = self.options, sorted(os.sched_getaffinity(0))
+        share = {"none": 0, "full": self.per, "spare": self.per + 1}[o.pin]
+        if share > len(cores):
+            sys.exit(f"--pin {o.pin} needs {share} cores")
+        o.crowded = o.crowded or share * o.machines > len(cores)  # Machines then share cores.
+        return [cores[(m * share + i) % len(cores)] for i in range(share)] or cores
 
     def build_network(self):
         hub = f"{self.prefix}-hub"
@@ -136,7 +158,7 @@ class Job:
 
     def reboot(self, m, dice, witness, uncut, f):
         self.launchers[m].wait(), self.reset(m), uncut()
-        if self.options.policy not in ("restart", "recover"):
+        if self.options.policy not in ("restart", "recover", "rerun"):
             return self.launchers.pop(m)
         f["moved"] = dice.random() < self.options.move
         if f["moved"]:
@@ -201,7 +223,7 @@ class Job:
         for rank in self.ranks(m):
             self.board[self.word(256, rank)] = start
         self.starts.append((m, start, now()))
-        self.ports[m] = port or 7100 + dice.randrange(2)
+        self.ports[m] = port or 7104 + 8 * dice.randrange(2)  # Further engines take the next ones.
         entry = (
             f"--machines {o.machines} --ranks-per-machine {self.per} --meet {self.address(0)}:7000"
             if through is None
@@ -209,22 +231,13 @@ class Job:
         )
         if o.separate_jobs:
             entry = f"--machines 1 --ranks-per-machine {self.per} --meet {self.address(m)}:7000"
-        cores, share = (
-            sorted(os.sched_getaffinity(0)),
-            {"none": 0, "full": self.per, "spare": self.per + 1}[o.pin],
-        )
-        if share > len(cores):
-            sys.exit(f"--pin {o.pin} needs {share} cores")
-        o.crowded = o.crowded or share * o.machines > len(cores)  # Machines then share cores.
-        mine = ",".join(
-            map(str, [cores[(m * share + i) % len(cores)] for i in range(share)] or cores)
-        )
+        mine = ",".join(map(str, self.cores(m)))
         budgets = " ".join(
             f"--{flag} {getattr(o, name)}" for name, flag in BUDGETS.items() if getattr(o, name)
         )
         command = (
             f"mount -t tmpfs none /dev/shm && exec taskset -c {mine} {'setarch -R' * bool(o.sanitize)} {o.build}/bin/orrery run -v "
-            f"--machine-index {0 if o.separate_jobs else m} {entry} --bind {'core' if share else 'none'} {budgets} --network {o.network} "
+            f"--machine-index {0 if o.separate_jobs else m} {entry} --bind {'none' if o.pin == 'none' else 'core'} {budgets} --network {o.network} "
             f"--listen {self.address(m)}:{self.ports[m]} --on-failure {o.policy} --restarts-per-minute 1000 {o.launcher} "
             f"-- {self.folder}/workload {self.folder} {o.seed} {o.largest} {o.allocator} {o.pace} ,{','.join(o.without)}"
         )
@@ -246,7 +259,14 @@ class Job:
                 "ORRERY_SECRET": self.secret,
                 "FAULTS_START": str(start),
                 "FAULTS_RANKS": str(o.machines * self.per),
-                "FAULTS_SLOTS": str(o.machines * self.per - o.spares),
+                "FAULTS_SLOTS": str(self.slots),
+                "FAULTS_JOB": str(self.number),
+                "FAULTS_MACHINE": str(m),
+                "FAULTS_COPIES": str(o.copies),
+                **({"ORRERY_ENGINES": str(o.engines)} if o.engines else {}),
+                **({"FAULTS_SLOW_MACHINES": "1"} if o.slow_machines else {}),
+                **({"FAULTS_STOLEN": "1"} if o.stolen else {}),
+                **({"FAULTS_THREADS": "1"} if o.threads else {}),
                 "FAULTS_FIRST_RANK": str(m * self.per * o.separate_jobs),
                 "FAULTS_RANKS_PER_MACHINE": str(self.per),
                 **({"FAULTS_BURSTS": "1"} if o.bursts else {}),
@@ -412,7 +432,7 @@ class Job:
                     seconds
                 )
                 old = self.launchers[m]
-                self.launch(m, dice, witness, self.ports[m] ^ 1), time.sleep(dice.uniform(0.05, 2))
+                self.launch(m, dice, witness, self.ports[m] ^ 8), time.sleep(dice.uniform(0.05, 2))
                 self.signal(pids, signal.SIGCONT)
                 f["woken"], seconds = now(), 5
                 heal = lambda: self.signal(
@@ -641,7 +661,7 @@ class Job:
     def undrained(self, since):
         """The ranks in which a thread has yet to see that no message waits for it."""
         o = self.options
-        threads = dict(ranks=1 + ("probe" not in o.without), endpoints=3, mpi=1, team=1)[o.workload]
+        threads = dict(ranks=1 + ("probe" not in o.without), endpoints=3, threads=3).get(o.workload, 1)
         return [
             rank
             for rank in range(o.machines * self.per)
@@ -661,7 +681,13 @@ class Job:
             self.notes.append(f"a drain found no end at the ranks {self.undrained(begin)}")
         self.long_drains += not empty_at or empty_at > since + 1.2e9
         self.drains.append((begin, now()))
-        self.note_lending()
+        self.note_lending(), self.note_engines()
+
+    def note_engines(self):
+        """Each engine listens at a port of its own."""
+        for m in self.machines if self.options.engines else ():
+            listing = sh(self.inside(m) + "ss -Hltn", capture_output=True).stdout
+            self.seen["agents seen with several engines"] += f":{self.ports[m] + 1} " in listing
 
     def note_lending(self):
         """The seconds that each polling thread has run show that ranks have lent their cores."""
@@ -783,6 +809,7 @@ class Job:
         threading.excepthook = lambda failure: self.notes.append(
             f"a fault could not be made or healed: {failure.exc_value!r}"
         )
+        self.slots = o.machines * self.per - o.spares
         self.build_network()
         for m in self.machines:
             self.launch(m, dice)
@@ -797,10 +824,13 @@ class Job:
                     f"the job did not start after {[(f['kind'], f['machine']) for f in self.faults]}: see {self.folder}"
                 )
             time.sleep(0.1)
+        if o.stolen:
+            self.watch = CoreWatch(self, random.Random(~o.seed))
+            self.watch.start()
         time.sleep(3)
         limit, deck = now() + o.seconds * 1e9, []
         while now() < limit and not self.notes:
-            if o.workload in ("mpi", "team"):
+            if o.workload in ("mpi", "team", "rerun"):
                 self.find_agents()
             deck = deck or dice.sample(o.kinds, len(o.kinds))
             self.episode(
@@ -828,6 +858,9 @@ class Job:
                     self.notes.append(f"a crash on machine {m}: {line.strip()}")
 
     def clean(self):
+        if self.watch:
+            self.watch.ended = True
+            self.watch.join()
         for m in [*self.machines, "hub"]:
             with contextlib.suppress(OSError):
                 self.signal(self.processes(m), signal.SIGSTOP, signal.SIGKILL)

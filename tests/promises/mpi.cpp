@@ -52,6 +52,8 @@ class Buffer {
   std::vector<u64> data;
 };
 
+const bool has_threads = std::getenv("FAULTS_THREADS");
+
 class Player {
  public:
   Player(const std::string& folder, double pace, const std::string& without)
@@ -75,6 +77,11 @@ class Player {
   void run() {
     std::thread([this] { watch(); }).detach();
     PathCounter::start(board);
+    for (int thread = 0; has_threads && thread < 3; ++thread) {
+      MPI_Comm own;
+      MPI_Comm_dup(MPI_COMM_WORLD, &own);
+      std::thread([this, own, thread] { stream(own, thread); }).detach();
+    }
     for (int peer = 0; peer < size; ++peer) receive(silent, peer, -1);
     for (u64 turn = 0; !board.end_at || now() < board.end_at; ++turn, usleep(1000)) {
       while (receiving < 8) post_receive();
@@ -128,6 +135,46 @@ class Player {
     for (;; usleep(10'000)) {
       const i64 time = now();
       if (Record* record = blocked) record->pending = time;
+      for (Record* record : streaming)
+        if (record) record->pending = time;
+    }
+  }
+
+  // A busy thread exchanges windows of numbered messages with one partner, in a communicator of its
+  // own. Twenty windows are recorded as one collective, whose `post` is that of the latest.
+  void stream(MPI_Comm own, int thread) {
+    constexpr int window = 32, room = 4 * KB;
+    const int partner = int((seed + 2 * thread + 1 + size - self) % size);
+    std::vector<u64> out(window * room), in(window * room);
+    const auto words = [](u64 number) {
+      return int(2 + word(number, 0, 2) % 1009 * (number % 4096 < 64 ? 4 : 1) / (number / 8192 % 2 ? 100 : 1));
+    };
+    for (u64 first = 0;;) {
+      Record& record = note(Collective, short(partner));
+      record.context = short(1 + thread), streaming[thread] = &record;
+      for (int turn = 0; turn < 20 && !record.cause; ++turn, first += window) {
+        MPI_Request requests[2 * window];
+        MPI_Status statuses[2 * window];
+        int error = 0;
+        record.post = now();
+        for (int n = 0; n < window && !error; ++n) {
+          fill(&out[n * room], (first + n) << 8 | self << 2 | thread, words(first + n) * 8);
+          error = MPI_Irecv(&in[n * room], room, MPI_UINT64_T, partner, thread ? 0 : MPI_ANY_TAG, own,
+                            &requests[n]) ||
+                  MPI_Isend(&out[n * room], words(first + n), MPI_UINT64_T, partner, 0, own,
+                            &requests[window + n]);
+        }
+        if (error || MPI_Waitall(2 * window, requests, statuses)) record.cause = failed;
+        for (int n = 0, got = 0; n < window && !record.cause; ++n, ++record.aux) {
+          MPI_Get_count(&statuses[n], MPI_UINT64_T, &got);
+          if (got != words(first + n) ||
+              !intact(&in[n * room], (first + n) << 8 | partner << 2 | thread, got * 8))
+            record.flags |= Corrupt;
+        }
+      }
+      streaming[thread] = nullptr, record.done = now();
+      while (record.cause) pause();  // Its requests may still be open.
+      if (chance(.2)) usleep(dice() % 50'000);
     }
   }
 
@@ -378,13 +425,14 @@ class Player {
   std::vector<bool> lost;
   std::vector<int> unfinished;
   std::atomic<Record*> blocked = nullptr;
-  u64 count = 0;
+  std::atomic<Record*> streaming[3]{};
+  std::atomic<u64> count = 0;
   bool collecting = has("collective");
 };
 
 int main(int count, char** arguments) {  // FOLDER SEED LARGEST_MB ALLOCATOR_SHARE PACE WITHOUT
   int provided = 0;
-  MPI_Init_thread(&count, &arguments, MPI_THREAD_FUNNELED, &provided);
+  MPI_Init_thread(&count, &arguments, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED, &provided);
   seed = std::atoll(arguments[2]), dice.seed(now());
   Player(arguments[1], std::atof(arguments[5]), arguments[6]).run();
 }

@@ -63,7 +63,8 @@ class MpiRules(EndpointRules):
                 if f["begin"] <= max(op.done, op.pending) and op.post < f["settled"]
             ]
             if op.flags & CORRUPT:
-                self.flag("delivery", "wrong result of a collective", op)
+                self.flag("delivery", "wrong result of a collective" + " (a thread's messages)" * bool(op.context), op)
+            self.judged["messages of busy threads in MPI"] += op.aux
             if op.cause and not self.over(op):
                 self.excuse(op, faults)
             first = min(

@@ -12,11 +12,11 @@ def compiled(name, options):
     """The path of the program, which is kept for as long as its sources and the headers stay the same."""
     command = f"g++ -std=c++20 -O2 -ftree-vectorize -fvect-cost-model=dynamic -march=native -pthread {HERE}/{name}.cpp"
     sources = [f"{HERE}/{name}.cpp", *sorted(glob.glob(f"{HERE}/*.hpp"))]
-    if name == "mpi":
+    if name in ("mpi", "rerun"):
         command += (
             " -DOMPI_SKIP_MPICXX $(mpicc.openmpi -showme:compile) $(mpicc.openmpi -showme:link)"
         )
-    elif name != "canary":
+    elif name not in ("canary", "thief"):
         command += f" -I{options.checkout}/include -L{options.build}/lib -lorrery -Wl,-rpath,{options.build}/lib"
         command += f" -g -fsanitize={options.sanitize}" * bool(options.sanitize)
         sources += sorted(glob.glob(f"{options.checkout}/include/orrery/*"))

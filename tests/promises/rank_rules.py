@@ -51,6 +51,9 @@ class RankRules(RequestRules, Timeline):
                 f["applied"] = min(gone, default=NEVER)
         if len(self.survivors) != len(self.ranks):
             self.flag("failure", "a rank never ended", *{op.rank: op for op in self.of[BORN]}.values())
+        self.apply(ops)
+
+    def apply(self, ops):
         self.vouch(
             ops
         ), self.delivery(), self.kept(), self.order(), self.probes(), self.one_sided(), self.failure(), self.events()

@@ -126,7 +126,7 @@ class Player {
         offer(quiet() || (leaving && !asked), asked);
         if (asked == Compute)
           compute(7000 * ms);
-        else if (!draining() && !leaving && chance(.001))
+        else if (!draining() && !leaving && chance(has_stolen_time ? .01 : .001))
           compute(dice() % (400 * ms));
       }
       const auto sending = [](Slot& s) {
@@ -713,7 +713,8 @@ class Player {
 
   // No library call is made here. The rank only watches for the last word of each payload.
   void compute(i64 duration) {
-    for (const i64 until = now() + duration; now() < until; usleep(1000)) {
+    for (const i64 until = now() + duration; now() < until;) {
+      has_stolen_time ? spin(ms) : void(usleep(1000));
       write_version();
       for (Slot& slot : slots) {
         if ((slot.kind != Receive && slot.kind != Read) || !slot.record || slot.record->done ||

@@ -54,7 +54,8 @@ enum Kind : short {
   BadBuffer,
   Started,
   Saved,
-  Agreed
+  Agreed,
+  Wanted
 };
 enum Flag : short {  // Bits 8 and 9 hold the protocol.
   Corrupt = 1,
@@ -125,6 +126,17 @@ inline u64 any_size(u64 most) {  // Log-uniform from 0, or next to a power of tw
   const double bits = std::log2(most + 1) * (dice() * 0x1p-64);
   return std::min(most,
                   chance(.3) ? (u64{1} << int(bits)) + dice() % 3 - 1 : u64(std::exp2(bits)) - 1);
+}
+// Only a rank that computes is moved off a core whose time is stolen.
+inline const bool has_stolen_time = std::getenv("FAULTS_STOLEN");
+inline void spin(i64 duration) {
+  const auto used = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return time.tv_sec * 1000 * ms + time.tv_nsec;
+  };
+  for (const i64 until = used() + duration; used() < until;) {
+  }
 }
 inline void* map_file(const std::string& path, u64 size) {
   const int file = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644);

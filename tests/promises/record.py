@@ -24,7 +24,7 @@ import struct
     WITHDRAW,
     BUDGET,
 ) = range(1, 17)
-SWAP, EXCHANGE, COOKIE, GROWN, ATTEMPT, SUCCESSOR, BAD_BUFFER, STARTED, SAVED, AGREED = range(19, 29)
+WRITE, _, SWAP, EXCHANGE, COOKIE, GROWN, ATTEMPT, SUCCESSOR, BAD_BUFFER, STARTED, SAVED, AGREED, WANTED = range(17, 30)
 (
     CORRUPT,
     TOUCHED,
@@ -51,7 +51,7 @@ CALL = """barrier broadcast allgather allreduce allreduce . . . start_barrier st
           split duplicate""".split()  # By the `tag` of a collective.
 # Flags that mean something else for a collective or a probe.
 DISAGREES, OVERTAKEN, NOT_REFUSED, USED_CONTEXT, AS_REQUEST = STALE, UNSEEN, TRUNCATED, CLAIMED, SYNC
-KIND = ". send receive read add born event ack left exited ended stall probe flush collective withdraw budget write window swap exchange cookie grown attempt successor bad-buffer started saved agreed".split()
+KIND = ". send receive read add born event ack left exited ended stall probe flush collective withdraw budget write window swap exchange cookie grown attempt successor bad-buffer started saved agreed wanted".split()
 CAUSE = """ok bad_argument bad_setting bad_rank bad_buffer bad_key out_of_bounds access_denied truncated cancelled timed_out
            no_message try_again pin_limit envelope_limit message_withdrawn peer_left peer_died peer_stopped peer_unreachable
            peer_returned self_stopped agent_lost group_broken closed system""".split()
@@ -136,8 +136,8 @@ def describe(op, start):
     t = lambda time: f"{(time - start) / S:.4f}" if time else "-"
     return (
         f"rank {op.rank} life {op.life} ({op.mine % 65521:x}) {KIND[op.kind]} peer {op.peer} ({op.theirs % 65521:x}) from {op.source} "
-        f"context {op.context} tag {op.tag} id {op.id & 0xffffffffffff:x} {op.length if op.kind != COLLECTIVE else bin(op.aux)} B flags {op.flags:#x} "
-        f"post {t(op.post)} {f'aux {t(op.aux)} ' * (op.kind == RECEIVE and op.aux > 0)}pending {t(op.pending)} done {t(op.done)} {CAUSE[op.cause]}"
+        f"context {op.context} tag {op.tag} id {op.id:x} {op.length if op.kind != COLLECTIVE else bin(op.aux)} B flags {op.flags:#x} "
+        f"post {t(op.post)} {f'aux {t(op.aux)} ' * (op.kind == RECEIVE and op.aux > S)}{f'{op.aux} in a run ' * (op.kind <= RECEIVE and 0 < op.aux < S)}pending {t(op.pending)} done {t(op.done)} {CAUSE[op.cause]}"
     )
 
 

@@ -2,8 +2,9 @@
 import functools
 import operator
 
-from record import AGREED, CAUSE, COLLECTIVE, CORRUPT, ENDED, MS, Planter, S, SAVED, STARTED, Timeline, table
+from record import AGREED, CAUSE, COLLECTIVE, CORRUPT, ENDED, MS, Planter, S, SAVED, STARTED, Timeline, WANTED, table
 
+job_of = lambda number: number >> 12
 ALL_PIECES, FINISHED = (1 << 24) - 1, 1
 # The documents give no time for a recovery. A loss may take 5 s to show, and this allows two and the restore.
 RECOVERY = 12 * S
@@ -21,10 +22,10 @@ class TeamRules(Timeline):
                 self.generations[op.id].append(op)
         self.judged["generations"] = len(self.generations)
         self.judged["generations of another size"] = sum(
-            starts[0].tag != len(self.ranks) - run["spares"] for starts in self.generations.values()
+            starts[0].tag != starts[0].context for starts in self.generations.values()
         )
         self.views(), self.restores(), self.confirmations(), self.deadlines(), self.recoveries(), self.endings()
-        self.slots(), self.agreements()
+        self.slots(), self.agreements(), self.resumptions(), self.changes()
 
     def views(self):
         for starts in self.generations.values():
@@ -53,6 +54,8 @@ class TeamRules(Timeline):
             if op.length > getattr(best.get(op.id), "length", 0):
                 best[op.id] = op
         for number, starts in sorted(self.generations.items()):
+            if floor and job_of(floor.id) < job_of(number) and self.run["copies"] + self.was_spoilt(job_of(floor.id), number):
+                floor, saver = None, 0  # What was confirmed in memory has ended with its job.
             for op in starts:
                 if floor and op.aux < floor.length:
                     self.flag("failure", "a generation started before a confirmed step", op, floor)
@@ -60,6 +63,62 @@ class TeamRules(Timeline):
                     self.flag("failure", "a generation started from a rival of the confirmed checkpoint", op, floor)
             if number in best and best[number].length > starts[0].aux:
                 floor, saver = best[number], number
+
+    def was_spoilt(self, job, number):
+        return any("file" in f and job <= f["job"] < job_of(number) for f in self.faults)
+
+    def resumptions(self):
+        """Each generation of a later job starts from what was on disk, or after SIGTERM from what was confirmed.
+        If a file of the newest checkpoint is bad, a line names it, and the one before will do."""
+        self.floors, floor = {}, 0
+        ends = {f["job"]: f for f in self.faults if "job" in f}
+        for job in range(max(map(job_of, self.generations))):
+            saves, f = [op for op in self.of[SAVED] if job_of(op.id) == job], ends.get(job, {})
+            floor = max([floor] + [op.mine for op in saves])
+            if f.get("kind") == "end_job":
+                floor = max([floor] + [op.length for op in saves if op.done < f["begin"]])
+            self.floors[job + 1] = floor = min(floor, f.get("step_before", floor))
+            if "file" in f and not f["named"] and saves:
+                self.flag("failure", "a bad file was passed over in silence", saves[-1])
+        self.judged["jobs that resumed from disk"] = len({job_of(op.id) for op in self.of[STARTED] if op.aux} - {0})
+        for op in self.of[STARTED]:
+            if op.aux < self.floors.get(job_of(op.id), 0):
+                self.flag("failure", "a job resumed before a step that was on disk", op)
+
+    def undisturbed_changes(self):
+        """The first start of each generation that followed another with no fault near but slowness."""
+        for number, starts in self.generations.items():
+            if number - 1 in self.generations and not any(
+                f["begin"] < starts[0].post < max(f["settled"], f["healed"] + 5 * S) and (f["ranks"] or f["links"])
+                for f in self.faults
+            ):
+                yield starts[0]
+
+    def changes(self):
+        answers, last = table(), {}
+        for op in self.of[WANTED]:
+            if op.ok:
+                answers[op.id, op.aux].append(op)
+        for ops in answers.values():
+            if len({op.length for op in ops}) > 1:
+                self.flag("delivery", "wants_save gave two answers", *ops)
+        if not self.run["slow_machines"]:
+            return
+        for op in self.of[COLLECTIVE]:
+            last[op.id] = max(op.aux, last.get(op.id, 0))
+        for op in self.undisturbed_changes():
+            if op.aux < last.get(op.id - 1, 0):
+                self.flag("progress", "a change of machines repeated a step", op)
+        slowed = [f for f in self.faults if "noticed" in f]
+        self.judged["slow machines that were replaced"] = len(self.run["moves"])
+        self.judged["losses amid a change of machines"] = sum(f["noticed"] and f["kind"] != "slow_machine" for f in slowed)
+        if self.run["crowded"]:
+            return
+        if slowed and not slowed[0]["noticed"]:  # Each later change has to wait longer.
+            self.flag("progress", "a slow machine was not replaced in 30 s", self.of[STARTED][0])
+        for machine, _, number in self.run["moves"]:
+            if all(f["machine"] != machine for f in slowed):
+                self.flag("progress", "a machine that was not slow was replaced", self.generations[number][0])
 
     def deadlines(self):
         """Each step and save needs every rank, so a fault that obliges an error ends it or is over within 5 s."""
@@ -102,7 +161,7 @@ class TeamRules(Timeline):
                 self.flag("delivery", "a survivor got another rank", op, earlier)
         for _, end in self.run["drains"]:
             starts = self.latest_generation(end)
-            if starts[0].tag < len(self.ranks) - self.run["spares"]:
+            if starts[0].tag < starts[0].context:
                 self.flag("progress", "a gap stayed after its fault", *starts)
 
     def latest_generation(self, time):
@@ -147,7 +206,7 @@ def selftest(run, ops, stalls, before):
     early = (op for op in before.of[COLLECTIVE] if op.ok and all(op.post + 2 * S < f["begin"] for f in before.faults))
 
     def confirmed(starts):
-        return any(op.id < starts[0].id and op.length > before.generations[op.id][0].aux for op in before.of[SAVED])
+        return any(job_of(op.id) == job_of(starts[0].id) and op.id < starts[0].id and op.length > before.generations[op.id][0].aux for op in before.of[SAVED])
 
     with plant("two generations"):
         starts = next(whole)
@@ -200,4 +259,34 @@ def selftest(run, ops, stalls, before):
             if f["applied"] < op.post < f["healing"]:
                 change(op, length=0)
         change(max((op for op in before.of[STARTED] if op.post < f["healing"]), key=lambda op: op.post))
+    plant_in_later_jobs(planter, before), plant_in_changes(planter, before)
     return planter.outcome(before, ops, stalls)
+
+
+def plant_in_later_jobs(planter, before):
+    with planter.plant("a job resumed before"):
+        op = next(op for op in before.of[STARTED] if before.floors.get(job_of(op.id)))
+        planter.change(op, aux=before.floors[job_of(op.id)] - 1)
+    with planter.plant("a bad file was passed over"):
+        f = next(f for f in before.run["faults"] if f.get("named"))
+        planter.change(f, named=False)
+        planter.change(next(op for op in reversed(before.of[SAVED]) if job_of(op.id) == f["job"]))
+
+
+def plant_in_changes(planter, before):
+    run, plant, change = before.run, planter.plant, planter.change
+    if not run["slow_machines"]:
+        return
+    with plant("wants_save gave two"):
+        change(next(op for op in before.of[WANTED] if op.ok and op.aux == 1), length=1)
+    with plant("a change of machines repeated"):
+        op = next(before.undisturbed_changes())
+        change(op, aux=op.aux - 1)
+    if run["crowded"]:
+        return
+    with plant("a slow machine was not"):
+        f = next(f for f in [f for f in run["faults"] if "noticed" in f][:1] if f["noticed"])
+        change(f, noticed=False), change(before.of[STARTED][0])
+    with plant("a machine that was not slow"):
+        _, step, number = next(move for move in run["moves"] if any(f["machine"] == move[0] for f in before.faults))
+        change(run, moves=[[-1, step, number]]), change(before.generations[number][0])
