@@ -61,6 +61,7 @@ KINDS = (
     + SCRIPTS
 )
 SLOW = ["slow_page", "slow_pages", "behind_slow_pages"]  # Only for `ranks`, and only by name.
+SUSPENSION = ["stop_job"]  # Only by name, and alone, since it stops the clock of any other fault.
 QUICK = "kill_rank kill_rank kill_agent leave_and_return leave_abruptly leave_and_be_killed exit reset cut stop_rank stop_agent".split()
 REJOINS = "kill_machine power_off stop_and_replace leave leave_and_power_off leave_behind_cut rejoin_behind_cut mass_failure".split()  # These may need `--rejoin`.
 PARTS = "buffered probe collective started withdraw hoard cancel truncate give_up windows twin remake race successor bad_buffer strided".split()
@@ -412,7 +413,11 @@ class Job:
                 self.signal(pids & set(self.processes(m)), signal.SIGKILL), killed.update(pids)
             seconds = 0
         elif kind.startswith(("kill", "stop", "power")):
-            scope, pids = kind.split("_")[1], self.processes(m)
+            scope, machines = kind.split("_")[1], self.machines if kind in SUSPENSION else [m]
+            hosted = lambda: [pid for x in machines for pid in self.processes(x)]
+            pids = hosted()
+            if scope == "job":
+                f.update(hard=False, must=False)
             if scope in ("rank", "agent"):
                 pids = [
                     p
@@ -422,7 +427,7 @@ class Job:
             if not pids:
                 return heal()
             f.update(
-                ranks=[rank] if scope == "rank" else self.ranks(m),
+                ranks=[rank] if scope == "rank" else [r for x in machines for r in self.ranks(x)],
                 begin=min(now(), max(since or now(), now() - 10**9)),
             )
             if (
@@ -444,7 +449,7 @@ class Job:
                 self.strike(pids[0], signal.SIGSTOP, rank, dice, f) if len(
                     pids
                 ) == 1 else self.signal(pids, signal.SIGSTOP)
-                heal = lambda: self.signal(set(pids) & set(self.processes(m)), signal.SIGCONT)
+                heal = lambda: self.signal(set(pids) & set(hosted()), signal.SIGCONT)
             else:
                 f.update(hard=True, dead=True)
                 if kind == "kill_rank":
@@ -572,7 +577,7 @@ class Job:
         heal()
         f["healed"] = now()
         if (
-            kind not in ("flap", "reset", "reset_storm", "stutter", "damage", *SLOW)
+            kind not in ("flap", "reset", "reset_storm", "stutter", "damage", *SLOW, *SUSPENSION)
             and f["healed"] - f["begin"] > 2e9
         ):
             f["hard"] = True

@@ -459,6 +459,10 @@ class RankRules(RequestRules, Timeline):
             for s in self.of[SEND]
         )
 
+    def raced_a_return(self, op):
+        """Here the thread that posts is the one that acknowledges."""
+        return False
+
     def failure(self):
         for op in self.ops:
             if not op.cause or op.flags & DROPPED or self.over(op):
@@ -606,7 +610,7 @@ class RankRules(RequestRules, Timeline):
                     self.flag("failure", "success with a dead peer", op)
             if not op.done and op.mine in self.survivors and op.pending - op.post > 5 * S:
                 self.flag("failure", "never finished", op)
-            if op.ok and (news := self.news(op.life, op.peer, op.post)):
+            if op.ok and not self.raced_a_return(op) and (news := self.news(op.life, op.peer, op.post)):
                 if news.tag == LOST or self.returns[op.life, op.peer][
                     bisect.bisect(self.returns[op.life, op.peer], op.post) - 1 :
                 ][:1] < [news.post]:

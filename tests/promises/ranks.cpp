@@ -126,7 +126,7 @@ class Player {
         offer(quiet() || (leaving && !asked), asked);
         if (asked == Compute)
           compute(7000 * ms);
-        else if (!draining() && !leaving && chance(has_stolen_time ? .01 : .001))
+        else if (!draining() && !leaving && chance(has_stolen_time ? .04 : .001))
           compute(dice() % (400 * ms));
       }
       const auto sending = [](Slot& s) {

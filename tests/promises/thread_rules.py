@@ -34,6 +34,10 @@ class ThreadRules(RankRules):
         at = max(0, bisect.bisect(runs, first, key=lambda op: op.id) - 1)
         return [op for op in runs[at : bisect.bisect_left(runs, end, key=lambda op: op.id)] if end_of(op) > first]
 
+    def raced_a_return(self, op):
+        """The main thread acknowledged it during the call that posted."""
+        return any(op.post <= t <= op.post + (op.got_tag + 1) * MS for t in self.returns[op.life, op.peer])
+
     def delivery(self):
         for r in self.of[RECEIVE]:
             if not r.ok:
@@ -164,6 +168,13 @@ def selftest(run, ops, stalls, before):
             if r.theirs in before.born and before.born[r.theirs].post < before.born[e.theirs].post
         )
         change(r, pending=news.post + 1)
+    with plant("success with a peer whose return"):
+        op = next(
+            op
+            for op in before.of[SEND]
+            if op.cause and not before.raced_a_return(op) and getattr(before.news(op.life, op.peer, op.post), "tag", None) == LOST
+        )
+        change(op, cause=0, aux=0)
     with plant("stale read"):
         change(pick(READ), flags=STALE)
     with plant("wrong bytes read"):

@@ -101,6 +101,7 @@ class Streamer {
 
   void keep(Line& line, Request request, u64* data, Record entry) {
     entry.mine = mine_, entry.aux = 1, entry.from = -2;
+    entry.got_tag = short((now() - entry.post) / ms);  // How long the post has taken.
     fresh_.push_back(&line.open.emplace_back(std::move(request), data, entry).entry);
   }
 
@@ -301,19 +302,21 @@ class Keeper {
 
   void follow_events() {
     Job& job = process_.job;
+    std::vector<PeerEvent> events;
+    const auto note_news = [&](Kind kind, const PeerEvent& event) -> Record& {
+      Record& record = note(kind, short(event.rank.value));
+      record.theirs = event.incarnation.value, record.tag = short(event.change);
+      return record.id = event.serial, record;
+    };
     while (const auto event = job.next_event()) {
-      const u64 bit = u64{1} << event->rank.value;
-      process_.troubled |= bit;
-      for (const Kind kind : {Event, Ack}) {
-        Record& record = note(kind, short(event->rank.value));
-        record.theirs = event->incarnation.value, record.tag = short(event->change);
-        record.id = event->serial;
-        if (kind == Event)
-          record.cause = short(event->cause);
-        else
-          job.acknowledge(*event), record.done = now();
-      }
-      if (event->change != PeerChange::lost) process_.troubled &= ~bit;
+      process_.troubled |= u64{1} << event->rank.value;
+      note_news(Event, events.emplace_back(*event)).cause = short(event->cause);
+    }
+    for (const PeerEvent& event : events) {
+      Record& record = note_news(Ack, event);
+      job.acknowledge(event), record.done = now();
+      const u64 bit = u64{1} << event.rank.value;
+      event.change == PeerChange::lost ? process_.troubled |= bit : process_.troubled &= ~bit;
     }
     const u64 current = job.incarnation().value;
     if (current == incarnation_) return;
