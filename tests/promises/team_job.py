@@ -50,15 +50,16 @@ class TeamJob(Job):
         f["healed"] = now()
         self.faults.append(f)
 
+    def works(self, m):
+        return any(self.board[self.word(rank, SLOT)] for rank in self.ranks(m))
+
     def slow_down(self, f, dice):
         """Until the team asks for a save, or the machine has no slot any more."""
-        works = lambda m: any(self.board[self.word(rank, SLOT)] for rank in self.ranks(m))
-        m = f["machine"] = dice.choice([m for m in self.machines if works(m)])
-        idle = [x for x in self.machines if not works(x)]
-        asked = lambda: self.board[CHANGING] > f["begin"]
+        m = f["machine"] = dice.choice([m for m in self.machines if self.works(m)])
+        idle = [x for x in self.machines if not self.works(x)]
         with stolen(self.cores(m), 60, self.options):
             f["applied"] = now()
-            f["noticed"] = self.wait(lambda: asked() or not works(m), 30)
+            f["noticed"] = self.wait(lambda: self.board[CHANGING] > f["begin"] or not self.works(m), 30)
             if f["kind"] != "slow_machine":
                 victim = dice.choice(idle) if f["kind"] == "stand_in_is_lost" else m
                 witness = dice.choice([x for x in self.machines if x != victim])

@@ -4,12 +4,15 @@ import operator
 
 from record import AGREED, CAUSE, COLLECTIVE, CORRUPT, ENDED, MS, Planter, S, SAVED, STARTED, Timeline, WANTED, table
 
-job_of = lambda number: number >> 12
 ALL_PIECES, FINISHED = (1 << 24) - 1, 1
 # The documents give no time for a recovery. A loss may take 5 s to show, and this allows two and the restore.
 RECOVERY = 12 * S
 # A path that only seems sound may revoke generation after generation, as docs/recovery.md says.
 DECEPTIVE = ("cut_tcp", "cut_large", "damage_large")
+
+
+def job_of(number):
+    return number >> 12
 
 
 class TeamRules(Timeline):

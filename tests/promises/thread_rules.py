@@ -6,8 +6,15 @@ from rank_rules import RankRules
 from record import CAUSE, COOKIE, CORRUPT, LOST, MS, NEVER, OLD_KEY, Planter, READ, RECEIVE, S, SEND, STALE, WRITE, table
 
 RUN = 25 * MS  # The operations of one record have finished within this time of its first.
-stream_of = lambda id: id >> 36
-end_of = lambda op: op.id + op.aux
+
+
+def stream_of(id):
+    """The sender's life, the context and the receiver."""
+    return id >> 36
+
+
+def end_of(op):
+    return op.id + op.aux
 
 
 class ThreadRules(RankRules):
@@ -32,7 +39,8 @@ class ThreadRules(RankRules):
     def within(runs, first, end):
         """Of runs that are sorted by their numbers."""
         at = max(0, bisect.bisect(runs, first, key=lambda op: op.id) - 1)
-        return [op for op in runs[at : bisect.bisect_left(runs, end, key=lambda op: op.id)] if end_of(op) > first]
+        after = bisect.bisect_left(runs, end, key=lambda op: op.id)
+        return [op for op in runs[at:after] if end_of(op) > first]
 
     def raced_a_return(self, op):
         """The main thread acknowledged it during the call that posted."""
