@@ -147,7 +147,8 @@ class Player {
     const int partner = int((seed + 2 * thread + 1 + size - self) % size);
     std::vector<u64> out(window * room), in(window * room);
     const auto words = [](u64 number) {
-      return int(2 + word(number, 0, 2) % 1009 * (number % 4096 < 64 ? 4 : 1) / (number / 8192 % 2 ? 100 : 1));
+      return int(2 + word(number, 0, 2) % 1009 * (number % 4096 < 64 ? 4 : 1) /
+                         (number / 8192 % 2 ? 100 : 1));
     };
     for (u64 first = 0;;) {
       Record& record = note(Collective, short(partner));
@@ -159,8 +160,8 @@ class Player {
         record.post = now();
         for (int n = 0; n < window && !error; ++n) {
           fill(&out[n * room], (first + n) << 8 | self << 2 | thread, words(first + n) * 8);
-          error = MPI_Irecv(&in[n * room], room, MPI_UINT64_T, partner, thread ? 0 : MPI_ANY_TAG, own,
-                            &requests[n]) ||
+          error = MPI_Irecv(&in[n * room], room, MPI_UINT64_T, partner, thread ? 0 : MPI_ANY_TAG,
+                            own, &requests[n]) ||
                   MPI_Isend(&out[n * room], words(first + n), MPI_UINT64_T, partner, 0, own,
                             &requests[window + n]);
         }
@@ -432,7 +433,8 @@ class Player {
 
 int main(int count, char** arguments) {  // FOLDER SEED LARGEST_MB ALLOCATOR_SHARE PACE WITHOUT
   int provided = 0;
-  MPI_Init_thread(&count, &arguments, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED, &provided);
+  MPI_Init_thread(&count, &arguments, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED,
+                  &provided);
   seed = std::atoll(arguments[2]), dice.seed(now());
   Player(arguments[1], std::atof(arguments[5]), arguments[6]).run();
 }

@@ -62,7 +62,8 @@ class Stepper {
   }
 
   bool advance(u64 step) {
-    const u64 id = attempt_ << 40 | step << 8, length = 8 * (2 + step * 7919 % (step % 8 ? KB : 64 * KB));
+    const u64 id = attempt_ << 40 | step << 8,
+              length = 8 * (2 + step * 7919 % (step % 8 ? KB : 64 * KB));
     const int left = (self_ + size_ - 1) % size_;
     std::vector<u64> out(length / 8), in(length / 8);
     fill(out.data(), id + self_, length);

@@ -1,5 +1,6 @@
 // One process of the fault check for teams. The state is a fixed set of pieces, each of which says
-// which generation saved it, at which step. The generations of each later job count on from 4,096 more.
+// which generation saved it, at which step. The generations of each later job count on from 4,096
+// more.
 #include <orrery/team.hpp>
 #include <vector>
 
@@ -32,7 +33,8 @@ class Member {
   int run() {
     auto& seat = board_.rank[self_];
     if (seated(board_)) seat.starting = seat.process = getpid();
-    auto team = Team::join({.slots = slots_, .fewest_slots = 1, .copies = std::stoi(std::getenv("FAULTS_COPIES"))});
+    auto team = Team::join(
+        {.slots = slots_, .fewest_slots = 1, .copies = std::stoi(std::getenv("FAULTS_COPIES"))});
     if (!team) return std::puts(team.error().message().c_str()), 1;
     note(Born).peer = self_, seat.exposure = 1;
     std::thread([this] { watch(); }).detach();
@@ -124,8 +126,9 @@ class Member {
   // Records the answer in `length`. The runner hears of a yes, and has some time to strike.
   Result<bool> wants_save(Generation& generation, u64 step) {
     Record& record = note(Wanted, number(generation), step);
-    const auto asked = watched(
-        record, [&] { return generation.wants_save().map([&](bool yes) { record.length = yes; }); });
+    const auto asked = watched(record, [&] {
+      return generation.wants_save().map([&](bool yes) { record.length = yes; });
+    });
     if (record.length != 0) board_.lane[0] = now(), usleep(dice() % 50'000);
     return asked.map([&] { return record.length != 0; });
   }

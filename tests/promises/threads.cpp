@@ -50,7 +50,7 @@ struct Open {
 struct Line {
   std::deque<Open> open;
   u64 posted = 0;
-  u64* memory = static_cast<u64*>(mmap(nullptr, most_sends * longest, PROT_READ | PROT_WRITE,
+  u64* memory = static_cast<u64*>(mmap(nullptr, most_sends* longest, PROT_READ | PROT_WRITE,
                                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
   Record* run = nullptr;
   Record* total = nullptr;
@@ -111,8 +111,8 @@ class Streamer {
     while (line.open.size() < standing_receives && now() > line.rest_until) {
       u64* const data = line.memory + line.posted++ % standing_receives * longest / 8;
       const Record entry{.post = now(), .kind = Receive, .context = context_, .peer = peer};
-      keep(line, group_.receive(Rank{peer}, context_ == 1 ? Tag(0) : any_tag, {data, longest}), data,
-           entry);
+      keep(line, group_.receive(Rank{peer}, context_ == 1 ? Tag(0) : any_tag, {data, longest}),
+           data, entry);
     }
   }
 
@@ -236,7 +236,8 @@ class Streamer {
 
   static void verify_read(Record& entry, u64* data) {
     for (u64 at = 0, old = 0; at < entry.length / 8; ++at) {
-      if (std::uint32_t(data[at]) != salt(data[window_words], entry.id + at)) entry.flags |= Corrupt;
+      if (std::uint32_t(data[at]) != salt(data[window_words], entry.id + at))
+        entry.flags |= Corrupt;
       old = std::int32_t((data[at] >> 32) - entry.theirs) < 0 ? old + 1 : 0;
       if (old == 2) entry.flags |= Stale;  // One word alone may be torn.
     }
@@ -269,7 +270,8 @@ class Streamer {
   bool buffered_ = false;
 };
 
-// The main thread acknowledges events, writes versions into a window, and now and then withdraws it.
+// The main thread acknowledges events, writes versions into a window, and now and then withdraws
+// it.
 class Keeper {
  public:
   explicit Keeper(Process& process) : process_(process), seat_(process.board.rank[process.self]) {}
