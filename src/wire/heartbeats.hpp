@@ -60,7 +60,9 @@ struct Heartbeat {
   /// These three are as in wire/team_news.hpp. The second comes only with a farewell.
   std::uint8_t does_last_work : 1 = 0;
   std::uint8_t last_work_is_lost : 1 = 0;
-  std::uint8_t team_fate : 4 = 0;
+  std::uint8_t team_fate : 3 = 0;
+  /// The sender has lately been late with its own work, so its streams may be waiting for it.
+  std::uint8_t is_behind : 1 = 0;
   /// Not 0 once the job must stop, with this exit status.
   std::uint8_t stop_status = 0;
   /// Not 0 if the epoch before `epoch` ended because no connection got anything through.

@@ -95,6 +95,22 @@ TEST_F(FirstContacts, SoDoesAFirewallForTcpAloneOnALongerLink) {
   EXPECT_TRUE(back.done() && !back.succeeded());
 }
 
+/// Which end dials differs among these pairs, as does whether they have met.
+TEST_F(FirstContacts, SoDoesAFilterThatOnlyTheIdleEndCanSee) {
+  constexpr Site pairs = 8;
+  for (Site near = 0; near < pairs; near += 2)
+    world_.rank(near).send(world_.rank(far + near).id(), {});
+  world_.run_for(2s);
+  world_.network.drops = [](const Socket& socket, const Segment& /*segment*/) {
+    return socket.site == far + socket.other->site;
+  };
+  for (Site near = 0; near < pairs; ++near)
+    sends_.push_back(&world_.rank(near).send(world_.rank(far + near).id(), {}));
+  world_.run_for(error_deadline);
+  EXPECT_TRUE(std::ranges::all_of(sends_, &Operation::done));
+  EXPECT_EQ(successes(), 0);
+}
+
 TEST_F(FirstContacts, EverybodyStillHearsInTimeOfAMachineThatHasJustCrashed) {
   world_.network.shape.longest_hold = 2s;
   const wire::PeerId victim = world_.rank(far).id();

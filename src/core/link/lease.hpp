@@ -58,7 +58,12 @@ class Lease {
     confirmed_at_ = confirmed_at;
     if (!due(now)) unanswered_ = 0;
   }
-  void note_round_trip(Instant pinged_at, Instant now) { round_trip_.sample(pinged_at, now); }
+  /// The agent at either end has fallen behind, or a queue between them has.
+  void note_delay(Instant now) { delayed_at_ = now; }
+  void note_round_trip(Instant pinged_at, Instant now) {
+    if (now - pinged_at > 2 * round_trip() + tick_interval) note_delay(now);
+    round_trip_.sample(pinged_at, now);
+  }
 
   /// After `confirm`. Puts off the renewal and the end alike, so a silence has the same slack.
   void prolong(Instant pinged_at) {
@@ -94,6 +99,10 @@ class Lease {
   [[nodiscard]] bool fresh(Instant now) const {
     return now - std::max(confirmed_at_, answered_at_) < suspicion_age && !ignored();
   }
+  /// Whether pongs keep coming, and there has been no delay in that last stretch of time.
+  [[nodiscard]] bool has_been_prompt(Instant now, Duration stretch) const {
+    return now - delayed_at_ >= stretch && now - answered_at_ < suspicion_age + round_trip();
+  }
   [[nodiscard]] std::uint32_t unanswered() const { return unanswered_; }
   [[nodiscard]] bool ignored() const { return unanswered_ >= 2; }
   /// Counting pings keeps this machine's own pause from casting suspicion.
@@ -112,6 +121,7 @@ class Lease {
   Instant confirmed_at_{-1h};
   Instant pinged_at_{-1h};
   Instant answered_at_{-1h};
+  Instant delayed_at_{-1h};
   RoundTrip round_trip_;
   std::uint32_t unanswered_ = 0;
   bool held_ = false;

@@ -16,6 +16,8 @@ constexpr std::uint32_t ticks_before_trim = 40;
 constexpr std::uint32_t ticks_before_idle_acknowledgement = 3;
 /// With many links, the paths of those that have stalled are tried this often.
 constexpr TimeLimit turn_interval = at_most(500ms);
+/// A sign of delay excuses a stall for so long, as an answer to a knock of that age would.
+constexpr TimeLimit memory_of_delay = 3 * turn_interval;
 /// On a longer link, a harmless cut needs all the time that a stall may last.
 constexpr TimeLimit longest_trip_for_rare_probes = at_most(100ms);
 /// On a shorter link, several sets of lanes can be tried within the deadline.
@@ -153,13 +155,15 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
   const Instant now = environment_.now;
   if (const auto knocked_at = environment_.network.take_answered_knock(machine.id))
     link.knocks.note_answer(*knocked_at);
+  if (links_.spares_peers() && link.stall.age() >= turn_interval && !may_be_behind(machine))
+    ask_for_pong(machine);
   // A redial is heard also on a path that drops large packets, so a fresh one proves nothing.
   const bool is_first_try = !link.greeted && link.stall.dialled_at < turn_interval;
   const bool is_ripe = is_first_try || now - link.dialled_at >= turn_interval;
   if (is_ripe && (is_turn_ || !link.greeted) && waits_only_for_agent(machine)) {
     // The other kernel's acknowledgements take the place of knocks, so it is given more to answer.
-    link.knocks.note_answer(now - 3 * turn_interval);
-    link.knocks.note_caller(now - 3 * turn_interval);
+    link.knocks.note_answer(now - memory_of_delay);
+    link.knocks.note_caller(now - memory_of_delay);
     return links_.owe_acknowledgement(machine, Urgency::awaited);
   }
   const bool is_silent = machine.lease.suspect(now);
@@ -310,21 +314,26 @@ void LinkWatchdog::time_stall(Machine& machine, Duration elapsed, Duration misse
   make_up_for_pause(machine, missed);
 }
 
+/// An agent that keeps up and answers pings at once would answer its stream too. So its path is tried as in a
+/// small job, which finds a filter that leaves this end's connection looking sound.
+bool LinkWatchdog::may_be_behind(const Machine& machine) const {
+  return links_.spares_peers() && !machine.lease.has_been_prompt(environment_.now, memory_of_delay);
+}
+
 /// Among many machines, neither a knock nor a new connection is tried then, as both would wait too.
 bool LinkWatchdog::waits_only_for_agent(const Machine& machine) {
   const Link& link = machine.link;
   if (link.stall.age() < turn_interval || !links_.spares_peers()) return false;
+  // A dialler that has been asked for a first connection times it from the same moment as this end.
+  if (link.connection != ConnectionState::up && link.connection != ConnectionState::dialling) {
+    return !link.greeted && !links_.dials(machine) &&
+           environment_.now - machine.gossip.answered_for <= link.stall.age();
+  }
+  if (!may_be_behind(machine)) return false;
   if (link.connection == ConnectionState::up)
     return !environment_.network.carried_in_stream(machine.id).has_undelivered;
-  if (link.connection == ConnectionState::dialling) {
-    // The network never calls a dial unheard for which it makes further tries itself.
-    if (machine.has_long_link() && !links_.are_many()) return false;
-    return !environment_.network.dial_is_unheard(machine.id) &&
-           !environment_.network.carried_in_stream(machine.id).backs_off;
-  }
-  // A dialler that has been asked for a first connection times it from the same moment as this end.
-  return !link.greeted && !links_.dials(machine) &&
-         environment_.now - machine.gossip.answered_for <= link.stall.age();
+  return !environment_.network.dial_is_unheard(machine.id) &&
+         !environment_.network.carried_in_stream(machine.id).backs_off;
 }
 
 /// After a cut, a stream backs off for longer than a lease. A fresh connection doesn't.
@@ -343,7 +352,7 @@ void LinkWatchdog::watch_progress(Machine& machine, Duration elapsed, Duration m
   const auto is_spared = [&] {
     if (link.stall.age() < turn_interval || link.stall.length >= 2 * stall_limit) return false;
     if (link.connection != ConnectionState::up) return waits_only_for_agent(machine);
-    return links_.spares_peers() && !environment_.network.carried_in_stream(machine.id).backs_off;
+    return may_be_behind(machine) && !environment_.network.carried_in_stream(machine.id).backs_off;
   };
   if (has_stalled_too_long(machine, directory_, environment_) && !is_excused_by_knocks(machine)) {
     links_.give_up(machine, Evidence::no_connection);

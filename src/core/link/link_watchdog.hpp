@@ -30,6 +30,7 @@ class LinkWatchdog {
   bool stream_crawls(Machine& machine);
   void time_stall(Machine& machine, Duration elapsed, Duration missed);
   void watch_lanes(Machine& machine, Duration elapsed);
+  [[nodiscard]] bool may_be_behind(const Machine& machine) const;
   bool waits_only_for_agent(const Machine& machine);
   void watch_progress(Machine& machine, Duration elapsed, Duration missed);
 

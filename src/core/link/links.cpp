@@ -303,7 +303,7 @@ void Links::connect(Machine& machine) {
   number_connection(machine, machine.link.connection_number + 1);
   environment_.network.dial(machine.id, machine.agent_id.address,
                             greeting_for(machine, wire::Purpose::control),
-                            machine.has_long_link() && !are_many());
+                            machine.has_long_link() && !spares_peers());
 }
 
 void Links::disconnect(Machine& machine) {

@@ -153,6 +153,7 @@ void Detector::receive(ByteView datagram) {
 void Detector::tick() {
   ++ticks_;
   local_health_.note_tick();
+  heartbeat_writer_.tidings.is_behind = local_health_.is_behind();
   optional_pongs_.refill(optional_pongs_in_a_tick, burst_of_optional_pongs);
   make_up_for_pause();
   tick_gossip();
@@ -180,7 +181,7 @@ void Detector::tick() {
   }
   reunion_turns_.advance(lost, local_health_.is_behind());
   lost_ = lost;
-  heartbeat_writer_.send_waiting_pings(essential_leases, local_health_.is_behind());
+  heartbeat_writer_.send_waiting_pings(essential_leases);
 
   const bool isolated = may_miss_news(unheard);
   if (isolated && !isolated_) look_at_everyone();
@@ -217,6 +218,8 @@ void Detector::check_own_clock(const Machine& machine, const wire::Heartbeat& he
 void Detector::hear(Machine& machine, const wire::Heartbeat& heartbeat, ByteView failures) {
   Link& link = machine.link;
   machine.gossip.heard_at = environment_.now;
+  if (heartbeat.is_behind != 0 || local_health_.is_behind())
+    machine.lease.note_delay(environment_.now);
   if (heartbeat.epoch > link.epoch || (heartbeat.stamp != 0 && heartbeat.pong != 0)) {
     machine.gossip.doubted_us_at = environment_.now;
   }
@@ -613,13 +616,13 @@ void Detector::raise_suspicion(Machine& machine) {
     share_doubt(directory_, heartbeat_writer_, machine,
                 [this](Machine& engine) { look_at(engine, true); });
   }
-  if (in_tables && (answers_others || machine.departures.empty())) return;
+  // Under gossip a flood only has to bring the departures before the loss. So it waits until the
+  // silence is no longer harmless, or a host that is merely slow would keep the job flooding.
+  const bool is_long_silent = lost || machine.lease.age(environment_.now) >= timing::overdue_age;
+  if (in_tables && (answers_others || machine.departures.empty() || !is_long_silent)) return;
   const bool news = !lost || environment_.now - gossip.expired_at <= news_after_loss;
-  if (machine.neighbour && news && environment_.now - gossip.forwarded_at >= news_memory) {
-    const bool overdue = lost || machine.has_silent_member ||
-                         machine.lease.age(environment_.now) >= timing::overdue_age;
-    news_flood_.announce_suspicion(machine, overdue);
-  }
+  if (machine.neighbour && news && environment_.now - gossip.forwarded_at >= news_memory)
+    news_flood_.announce_suspicion(machine, is_long_silent || machine.has_silent_member);
 }
 
 }  // namespace orrery::core

@@ -85,6 +85,7 @@ wire::Heartbeat HeartbeatWriter::heartbeat_for(const Machine& machine) const {
           .does_last_work = tidings.does_last_work,
           .last_work_is_lost = tidings.last_work_is_lost,
           .team_fate = static_cast<std::uint8_t>(tidings.team_fate),
+          .is_behind = tidings.is_behind,
           .stop_status = tidings.stop_status,
           .stalled = link.ended_in_stall(),
           .may_become_idle = link.idleness.may_become_idle()};
@@ -159,7 +160,8 @@ void HeartbeatWriter::ping(Machine& machine) {
   }
 }
 
-void HeartbeatWriter::send_waiting_pings(std::size_t essential_leases, bool is_behind) {
+void HeartbeatWriter::send_waiting_pings(std::size_t essential_leases) {
+  const bool is_behind = tidings.is_behind;
   const std::size_t essential = essential_pings_in_a_tick + essential_leases / ticks_for_a_round;
   essential_pings_.refill(is_behind ? essential / 2 : essential,
                           is_behind ? 0 : burst_of_essential_pings);

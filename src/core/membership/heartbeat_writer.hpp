@@ -29,6 +29,7 @@ class HeartbeatWriter {
     bool misses_nobody = false;
     bool does_last_work = false;
     bool last_work_is_lost = false;
+    bool is_behind = false;
   };
 
   HeartbeatWriter(Environment& environment, Directory& directory);
@@ -69,7 +70,7 @@ class HeartbeatWriter {
   void ping(Machine& machine);
   /// Once a tick: sends the pings that have waited, as far as the limits allow. So many leases can
   /// be renewed only by their own machines' pongs.
-  void send_waiting_pings(std::size_t essential_leases, bool is_behind);
+  void send_waiting_pings(std::size_t essential_leases);
   /// Whether this agent wants to look at more machines than it may ping.
   [[nodiscard]] bool has_too_many_suspects() const { return optional_pings_.has_backlog(); }
   /// The lease doesn't count this one, so nothing follows if it goes unanswered.
