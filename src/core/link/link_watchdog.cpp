@@ -183,14 +183,16 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
                               .patience = at_most(300ms) + 3 * usual_wait / 2});
 }
 
-/// Errors may be waiting for a roster that has changed, unless an eviction has brought them. And a
-/// path that passes nothing but knocks must not hang the stream, unless cuts explain that.
+/// Errors may be waiting for a roster that has changed, unless they have come without it, or will
+/// by an eviction. And a path that passes nothing but knocks must not hang the stream, unless cuts explain that.
 bool LinkWatchdog::is_excused_by_knocks(const Machine& machine) const {
   const Link& link = machine.link;
-  const bool has_evicted = links_.spares_peers() && link.evictions.count() > 0;
+  const auto is_lost = [](const Member& member) { return member.lost != Cause::none; };
+  const bool knows_of_losses = links_.spares_peers() && (!machine.failures.entries().empty() ||
+                                                         machine.members.any_of(is_lost));
   return link.knocks.since_proof(environment_.now, links_.dials(machine)) < stall_limit &&
          !link.knocks.are_overruled(environment_.now) &&
-         !(link.state == LinkState::opening && machine.gossip.roster_changed && !has_evicted) &&
+         !(link.state == LinkState::opening && machine.gossip.roster_changed && !knows_of_losses) &&
          link.stall.unexplained() < timing::longest_lane_stall;
 }
 
@@ -325,8 +327,9 @@ bool LinkWatchdog::waits_only_for_agent(const Machine& machine) {
   const Link& link = machine.link;
   if (link.stall.age() < turn_interval || !links_.spares_peers()) return false;
   // A dialler that has been asked for a first connection times it from the same moment as this end.
+  // It times a later one from when it hears of the need.
   if (link.connection != ConnectionState::up && link.connection != ConnectionState::dialling) {
-    return !link.greeted && !links_.dials(machine) &&
+    return (!link.greeted || may_be_behind(machine)) && !links_.dials(machine) &&
            environment_.now - machine.gossip.answered_for <= link.stall.age();
   }
   if (!may_be_behind(machine)) return false;
