@@ -6,6 +6,8 @@
 
 **Cause.** Among many links, [the stream's own connection stands in for a knock](../../first-contacts.md#a-busy-agent-or-a-firewall). One that loses no packet is taken for that of a slow agent.
 
-**Fix.** None. Real knocks find this filter, but their load made crowded machines lose live peers.
+**Fix.** That excuse now needs a sign of delay within the last 1.5 s: either agent says that it is behind, or a pong is late or missing. Without one, the path gets knocks and redials as in a small job. [The options](../../slow-agents-and-dead-paths.md) are on a page of their own.
 
-**Test.** `tests/cases/links/filter-that-passes-acknowledgements-gives-late-errors`, which is marked as open.
+**Cost.** A stream that has stalled for half a second asks for a pong every 400 ms, until there is such a sign. Beside an agent that stays behind, this filter is still found only after 15 s.
+
+**Test.** `tests/cases/links/filter-that-passes-acknowledgements-gives-late-errors`, and `FirstContacts.SoDoesAFilterThatOnlyTheIdleEndCanSee`.
