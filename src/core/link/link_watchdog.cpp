@@ -184,7 +184,8 @@ void LinkWatchdog::knock_if_in_doubt(Machine& machine) {
 }
 
 /// Errors may be waiting for a roster that has changed, unless they have come without it, or will
-/// by an eviction. And a path that passes nothing but knocks must not hang the stream, unless cuts explain that.
+/// by an eviction. And a path that passes nothing but knocks must not hang the stream, unless cuts
+/// explain that.
 bool LinkWatchdog::is_excused_by_knocks(const Machine& machine) const {
   const Link& link = machine.link;
   const auto is_lost = [](const Member& member) { return member.lost != Cause::none; };
@@ -316,8 +317,8 @@ void LinkWatchdog::time_stall(Machine& machine, Duration elapsed, Duration misse
   make_up_for_pause(machine, missed);
 }
 
-/// An agent that keeps up and answers pings at once would answer its stream too. So its path is tried as in a
-/// small job, which finds a filter that leaves this end's connection looking sound.
+/// An agent that keeps up and answers pings at once would answer its stream too. So its path is
+/// tried as in a small job, which finds a filter that leaves this end's connection looking sound.
 bool LinkWatchdog::may_be_behind(const Machine& machine) const {
   return links_.spares_peers() && !machine.lease.has_been_prompt(environment_.now, memory_of_delay);
 }
