@@ -1,4 +1,4 @@
-#include "rank/session/priority.hpp"
+#include "rank/session/core_loan.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>

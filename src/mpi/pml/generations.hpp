@@ -7,22 +7,17 @@
 #include <cstdint>
 #include <unordered_map>
 
-#include "mpi/open_mpi.hpp"
-
 namespace orrery::mpi::pml {
 
 class Generations {
  public:
-  /// `fork_guard` is a hash of the number and the members. The count may wrap, since each
+  /// `key` is a hash of the number and the members. The count may wrap, since each
   /// generation drops what is left of all the earlier ones.
-  std::uint16_t next(std::uint64_t fork_guard) { return counts_[fork_guard]++; }
-  [[nodiscard]] std::uint16_t peek(std::uint64_t fork_guard) const {
-    const auto found = counts_.find(fork_guard);
+  std::uint16_t next(std::uint64_t key) { return counts_[key]++; }
+  [[nodiscard]] std::uint16_t peek(std::uint64_t key) const {
+    const auto found = counts_.find(key);
     return found != counts_.end() ? found->second : 0;
   }
-
-  /// Keeps Open MPI from giving out the number of a communicator that it is destroying.
-  static void retire_number(MPI_Comm comm);
 
  private:
   std::unordered_map<std::uint64_t, std::uint16_t> counts_;

@@ -4,6 +4,7 @@
 
 #include "base/coarse_clock.hpp"
 #include "mpi/coll/block.hpp"
+#include "mpi/numbers.hpp"
 #include "wire/contexts.hpp"
 
 namespace orrery::mpi::pml {
@@ -27,6 +28,15 @@ bool is_between_ranks(const Call& call) {
 bool is_whole(MPI_Comm comm) {
   return OMPI_COMM_IS_INTER(comm) ||
          std::ssize(Communicator::of(comm)->members()) == ompi_comm_size(comm);
+}
+
+/// Keeps Open MPI from giving out the number of a communicator that it is destroying.
+/// The farewell takes the stand-in out of the table again, and none may be put there after that.
+void retire_number(MPI_Comm comm) {
+  if (ompi_mpi_state >= OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT) return;
+  opal_pointer_array_set_item(&ompi_mpi_communicators, static_cast<int>(ompi_comm_get_cid(comm)),
+                              MPI_COMM_NULL);
+  store_number(comm, static_cast<std::uint32_t>(MPI_UNDEFINED));
 }
 
 }  // namespace
@@ -96,7 +106,7 @@ void Messenger::remove(MPI_Comm comm) {
   // The context of broken collectives stays closed, and would come round again with the number.
   if (home.broken() ||
       home.failures_after_making.value_or(failures_) != home.failures_before_making) {
-    Generations::retire_number(comm);
+    retire_number(comm);
   }
   communicators_.erase(comm);
   comm->c_pml_comm = nullptr;

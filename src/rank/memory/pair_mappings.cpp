@@ -16,20 +16,6 @@ constexpr std::size_t death_offset = offsetof(ipc::Channel, rank_death) + offset
 static_assert(offsetof(ipc::Channel, is_waiting) < death_offset &&
               offsetof(ipc::Channel, tests_until) < death_offset);
 
-/// Neither a forked child nor a core dump gets a ring.
-void keep_private(ByteSpan bytes) {
-  for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP})
-    ::madvise(bytes.data(), bytes.size(), advice);
-}
-
-/// Without a file, it maps zeroes. The call is raw because ThreadSanitizer takes `mmap` for a
-/// write, which would race with polls.
-bool map_over(ByteSpan bytes, const Descriptor& file) {
-  const int kind = file ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS;
-  return ::syscall(SYS_mmap, bytes.data(), bytes.size(), file ? PROT_READ | PROT_WRITE : PROT_READ,
-                   kind | MAP_FIXED, file.get(), 0L) != -1;
-}
-
 class Outgoing final : public core::PairMemory {
  public:
   /// Of the receiver's channel, it maps only the front, and only for reading.
@@ -70,6 +56,18 @@ class Outgoing final : public core::PairMemory {
 
 }  // namespace
 
+void keep_private(ByteSpan bytes) {
+  for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP})
+    ::madvise(bytes.data(), bytes.size(), advice);
+}
+
+/// The call is raw because ThreadSanitizer takes `mmap` for a write, which would race with polls.
+bool map_over(ByteSpan bytes, const Descriptor& file, bool may_write) {
+  const int kind = file ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS;
+  return ::syscall(SYS_mmap, bytes.data(), bytes.size(), PROT_READ | (may_write ? PROT_WRITE : 0),
+                   kind | MAP_FIXED, file.get(), 0L) != -1;
+}
+
 /// Packets of rings that the agent could give to only one end lie in front of the right one.
 std::vector<Descriptor> receive_files(const Descriptor& socket, std::uint64_t serial) {
   pollfd waiting{socket.get(), POLLIN};
@@ -88,7 +86,7 @@ class PairMappings::Incoming final : public core::PairMemory {
   Incoming(const Incoming&) = delete;
   Incoming& operator=(const Incoming&) = delete;
   ~Incoming() override {
-    map_over(place_.mapping.bytes(), {});
+    map_over(place_.mapping.bytes(), {}, false);
     place_.is_used = false;
   }
 
@@ -121,7 +119,7 @@ std::unique_ptr<core::PairMemory> PairMappings::map_incoming(const Descriptor& f
     place = std::prev(places_.end());
   }
   auto incoming = std::make_unique<Incoming>(*place);
-  if (!map_over(place->mapping.bytes(), file)) return nullptr;
+  if (!map_over(place->mapping.bytes(), file, true)) return nullptr;
   keep_private(place->mapping.bytes());
   return incoming;
 }

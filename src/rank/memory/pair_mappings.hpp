@@ -9,6 +9,10 @@
 
 namespace orrery::rank {
 
+/// Neither a forked child nor a core dump gets them.
+void keep_private(ByteSpan bytes);
+/// Takes the place of a mapping that other threads may be polling. Without a file, it maps zeroes.
+bool map_over(ByteSpan bytes, const Descriptor& file, bool may_write);
 /// What the agent has sent on `socket` ahead of the notice with that serial.
 std::vector<Descriptor> receive_files(const Descriptor& socket, std::uint64_t serial);
 

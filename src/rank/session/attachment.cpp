@@ -5,7 +5,6 @@
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
 
 #include "base/error_deadline.hpp"
 #include "base/invariant.hpp"
@@ -13,6 +12,7 @@
 #include "ipc/local_socket.hpp"
 #include "ipc/memory_map.hpp"
 #include "rank/layout/bindings.hpp"
+#include "rank/memory/pair_mappings.hpp"
 
 namespace orrery::rank {
 namespace {
@@ -255,29 +255,16 @@ Outcome<ChannelView> ChannelView::of(const Attachment& first) {
 
 ChannelView::ChannelView(Mapping mapping, Mapping lending, Mapping flag)
     : mapping_(std::move(mapping)), lending_(std::move(lending)), flag_(std::move(flag)) {
-  keep_private();
+  for (const Mapping* each : {&mapping_, &lending_, &flag_}) keep_private(each->bytes());
 }
 
-/// The call is raw because ThreadSanitizer takes `mmap` for a write, which would race with polls.
 /// It can't meet a limit, as the process ends up with as many mappings and bytes as before.
 void ChannelView::switch_to(const Attachment& next) {
-  const auto replace = [](ByteSpan bytes, int rights, const Descriptor& file) {
-    const long result = ::syscall(SYS_mmap, bytes.data(), bytes.size(), rights,
-                                  MAP_SHARED | MAP_FIXED, file.get(), 0L);
-    ORRERY_INVARIANT(result != -1);
-  };
-  replace(mapping_.bytes(), PROT_READ | PROT_WRITE, next.channel_file);
-  replace(lending_.bytes(), PROT_READ, next.lending_file);
-  replace(flag_.bytes(), PROT_READ | PROT_WRITE, next.flag_file);
-  keep_private();
-}
-
-/// Neither a forked child nor a core dump gets the channel.
-void ChannelView::keep_private() {
-  for (const ByteSpan bytes : {mapping_.bytes(), lending_.bytes(), flag_.bytes()}) {
-    for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP})
-      ::madvise(bytes.data(), bytes.size(), advice);
-  }
+  const bool is_done = map_over(mapping_.bytes(), next.channel_file, true) &&
+                       map_over(lending_.bytes(), next.lending_file, false) &&
+                       map_over(flag_.bytes(), next.flag_file, true);
+  ORRERY_INVARIANT(is_done);
+  for (const Mapping* each : {&mapping_, &lending_, &flag_}) keep_private(each->bytes());
 }
 
 tl::expected<Attachment, AttachFailure> attach(const bootstrap::Placement& placement,

@@ -63,7 +63,6 @@ class ChannelView {
 
  private:
   ChannelView(Mapping mapping, Mapping lending, Mapping flag);
-  void keep_private();
 
   Mapping mapping_;
   Mapping lending_;

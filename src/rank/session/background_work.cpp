@@ -88,7 +88,7 @@ Duration BackgroundWork::tend_sockets(bool serves_tasks) {
   reports_.answer_directly();
   if (now >= next_socket_tick_) {
     next_socket_tick_ = ProgressThread::next_tick(now);
-    reports_.tick_directly();
+    reports_.call(&core::DirectConnections::tick);
   }
   if (reports_.direct() == nullptr ||
       (!reports_.direct()->is_ticking() && reports_.sockets().is_watched())) {

@@ -6,16 +6,10 @@
 
 namespace orrery::rank {
 
-class BackgroundWork {
+class BackgroundWork : SessionParts {
  public:
   BackgroundWork(const SessionParts& parts, ProgressEngine& progress, const Waits& waits)
-      : lock_(parts.lock),
-        commands_(parts.commands),
-        reports_(parts.reports),
-        tasks_(parts.tasks),
-        progress_(progress),
-        waits_(waits),
-        step_thread_(parts, progress) {}
+      : SessionParts(parts), progress_(progress), waits_(waits), step_thread_(parts, progress) {}
 
   /// For the progress thread, without the lock. Returns how long that may sleep.
   Duration run(bool was_called);
@@ -27,18 +21,12 @@ class BackgroundWork {
   void note_started_task() { has_started_task_ = true; }
 
  private:
-  using Lock = ProgressEngine::Lock;
-
   void drain(Lock& held);
   // These three return how long the thread may sleep.
   Duration tend_tasks(Lock& held);
   Duration tend_pair_rings(bool serves_tasks);
   Duration tend_sockets(bool serves_tasks);
 
-  SessionLock& lock_;
-  CommandWriter& commands_;
-  ReportReader& reports_;
-  TaskQueue& tasks_;
   ProgressEngine& progress_;
   const Waits& waits_;
   StepThread step_thread_;

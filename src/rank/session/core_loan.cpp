@@ -1,5 +1,7 @@
 #include "rank/session/core_loan.hpp"
 
+#include "bootstrap/environment.hpp"
+
 namespace orrery::rank {
 namespace {
 
@@ -15,6 +17,13 @@ constexpr Duration shortest_use = 10us;
 constexpr Duration longest_brief_loan = 50us;
 
 }  // namespace
+
+void give_way_to_agent(int steps) {
+  static std::atomic<bool> given = false;
+  const bool crowded = bootstrap::read_variable(bootstrap::variable::rank_cores) &&
+                       !bootstrap::read_variable(bootstrap::variable::spare_cores);
+  if (crowded && !given.exchange(true)) std::ignore = ::nice(steps);
+}
 
 void sleep_on_channel(ipc::Channel& channel, std::uint32_t sleep, Duration nap) {
   if (channel.rank_asleep.compare_exchange_strong(sleep, sleep | ipc::in_futex))

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <atomic>
 #include <cstdint>
 
@@ -8,7 +10,10 @@ namespace orrery::rank {
 /// Remembers the process that made it, so that a forked child can leave alone what is its parent's.
 class ForkGuard {
  public:
-  ForkGuard();
+  ForkGuard() {
+    [[maybe_unused]] static const int watching =
+        ::pthread_atfork(nullptr, nullptr, [] { ++forks; });
+  }
 
   [[nodiscard]] bool inherited() const { return forks_ != forks.load(std::memory_order_relaxed); }
 

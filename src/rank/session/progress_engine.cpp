@@ -105,7 +105,7 @@ Duration ProgressEngine::prepare_sockets_for(Duration nap, bool is_loan) {
 void ProgressEngine::advance_transfers() {
   const Instant now = Clock::now();
   watch_transfers(now);
-  reports_.advance_transfers(now);
+  reports_.call(&core::PairRings::advance, now);
 }
 
 void ProgressEngine::watch_transfers(Instant now) {
@@ -118,7 +118,7 @@ void ProgressEngine::watch_transfers(Instant now) {
 Duration ProgressEngine::tend_transfers() {
   if (!watches_transfers_ && !reports_.has_transfers()) return 1h;
   const Instant now = Clock::now();
-  reports_.expire_transfers(now);
+  reports_.call(&core::PairRings::expire, now);
   watches_transfers_ =
       reports_.has_transfers() || now < transfers_advanced_at_.load() + 2 * transfer_tick;
   return watches_transfers_ ? transfer_tick : 1h;

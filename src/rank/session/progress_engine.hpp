@@ -10,14 +10,16 @@ namespace orrery::rank {
 
 class StepThread;
 
-/// What a session shares with the classes that work for it.
+/// What a session shares with the classes that work for it, which derive from this.
 struct SessionParts {
-  ipc::Channel& channel;
-  SessionLock& lock;
-  CommandWriter& commands;
-  const RequestTable& requests;
-  ReportReader& reports;
-  TaskQueue& tasks;
+  using Lock = std::unique_lock<SessionLock>;
+
+  ipc::Channel& channel_;
+  SessionLock& lock_;
+  CommandWriter& commands_;
+  const RequestTable& requests_;
+  ReportReader& reports_;
+  TaskQueue& tasks_;
 };
 
 /// Where the outcomes of tasks end up. It is called under the session's lock.
@@ -29,10 +31,8 @@ class TaskSink {
   ~TaskSink() = default;
 };
 
-class ProgressEngine {
+class ProgressEngine : SessionParts {
  public:
-  using Lock = std::unique_lock<SessionLock>;
-
   /// How long a transfer through a pair ring may stand still once both ends have gone to compute.
   static constexpr Duration transfer_tick = 1ms;
   /// A thread advances no more tasks than this before it looks at its own business again.
@@ -40,13 +40,7 @@ class ProgressEngine {
   /// Nor does it begin a further one after this long.
   static constexpr Duration task_batch_time = 1ms;
 
-  ProgressEngine(const SessionParts& parts, TaskSink& sink)
-      : channel_(parts.channel),
-        lock_(parts.lock),
-        requests_(parts.requests),
-        reports_(parts.reports),
-        tasks_(parts.tasks),
-        sink_(sink) {}
+  ProgressEngine(const SessionParts& parts, TaskSink& sink) : SessionParts(parts), sink_(sink) {}
 
   // These are called without the lock.
 
@@ -113,11 +107,6 @@ class ProgressEngine {
   void drain_and_advance();
   void advance_transfers();
 
-  ipc::Channel& channel_;
-  SessionLock& lock_;
-  const RequestTable& requests_;
-  ReportReader& reports_;
-  TaskQueue& tasks_;
   TaskSink& sink_;
 
   /// Waiting threads poll this, so it lies apart from what a post writes.

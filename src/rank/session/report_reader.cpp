@@ -324,19 +324,6 @@ void ReportReader::list_messages() {
       Clock::now() + rest_for_each_context * std::ranges::distance(matcher_->contexts().all());
 }
 
-ReportReader::Copy ReportReader::copy_out(const wire::CompletionReport& report, ByteView payload,
-                                          std::size_t length) {
-  return placer_.place(report, payload, length);
-}
-
-void ReportReader::complete(const wire::CompletionReport& report) {
-  placer_.pass_on(report);
-}
-
-void ReportReader::submit(ByteView command) {
-  commands_.write(command);
-}
-
 void ReportReader::fetch(const wire::FetchCommand& command) {
   status_.note_gone(command.request);
   wire::FetchCommand fetch = command;
@@ -353,10 +340,6 @@ ByteView ReportReader::view_pool(wire::PeerId source, wire::PooledPayload payloa
   if (const auto pool = neighbour_pools().find(source))
     found_memory_for([&] { bytes = pool->view(payload.offset, payload.length); });
   return bytes;
-}
-
-void ReportReader::record(wire::TraceEvent event) {
-  submit(bytes_of(wire::TraceCommand{.event = event}));
 }
 
 }  // namespace orrery::rank

@@ -126,12 +126,14 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
 
   /// Null without a matcher. Only `read` and `execute` may read the rings.
   core::PairRings* pairs() { return pairs_ ? &*pairs_ : nullptr; }
-  // These two are as in PairRings.
-  void advance_transfers(Instant now) {
-    run_matcher([&] { pairs_->advance(now); });
-  }
-  void expire_transfers(Instant now) {
-    run_matcher([&] { pairs_->expire(now); });
+  /// For a call of the rings or the direct connections that may allocate, or get to the matcher.
+  /// Without one it does nothing.
+  template <typename Part, typename Value, typename... Arguments>
+  void call(Value (Part::*step)(Arguments...), std::type_identity_t<Arguments>... arguments) {
+    run_matcher([&] {
+      const auto parts = std::tie(*pairs_, pairs_->receiver(), *direct_);
+      (std::get<Part&>(parts).*step)(arguments...);
+    });
   }
   /// As in PairReceiver.
   bool take_own(const wire::SendCommand& command, ByteView payload) {
@@ -162,7 +164,7 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   [[nodiscard]] bool holds_sends() const { return holds_sends_.load(std::memory_order_relaxed); }
   void write_held_sends() {
     holds_sends_.store(false, std::memory_order_relaxed);
-    run_matcher([&] { direct_->write_held(); });
+    call(&core::DirectConnections::write_held);
   }
   std::size_t read_directly(Caller caller, Instant now);
   /// For a peer that has left, and is in no group.
@@ -171,22 +173,14 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
     if (pairs_) pairs_->reads().forget(peer);
     if (direct_) direct_->forget(peer);
   }
-  void answer_directly() {
-    run_matcher([&] { direct_->answer(); });
-  }
-  void ask_for_direct_answers() {
-    run_matcher([&] { direct_->ask_for_answers(); });
-  }
-  void tick_directly() {
-    run_matcher([&] { direct_->tick(); });
-  }
+  void answer_directly() { call(&core::DirectConnections::answer); }
 
   [[nodiscard]] const Placer& placer() const { return placer_; }
   /// For the progress thread. It puts the lock down meanwhile.
   void place_next(std::unique_lock<SessionLock>& held);
 
   /// Whether the agent records a trace. Any thread may look.
-  [[nodiscard]] const std::atomic<bool>& traces() const { return traces_; }
+  [[nodiscard]] bool traces() const { return traces_.load(std::memory_order_relaxed); }
 
   StatusWriter& status() { return status_; }
   /// Whether the matcher has run since `list_messages`. Any thread may ask.
@@ -224,20 +218,24 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
   void publish_position();
 
   Copy copy_out(const wire::CompletionReport& report, ByteView payload,
-                std::size_t length) override;
+                std::size_t length) override {
+    return placer_.place(report, payload, length);
+  }
   Copy queue_copy(const wire::CompletionReport& report, ByteView payload,
                   std::size_t length) override {
     return placer_.queue(report, payload, length);
   }
   void note_tentative(wire::RequestId /*request*/) override { placer_.note_tentative(); }
-  void complete(const wire::CompletionReport& report) override;
+  void complete(const wire::CompletionReport& report) override { placer_.pass_on(report); }
   void complete_read(const wire::CompletionReport& report, ByteView bytes) override {
     placer_.pass_on(report, bytes);
   }
-  void submit(ByteView command) override;
+  void submit(ByteView command) override { commands_.write(command); }
   void fetch(const wire::FetchCommand& command) override;
   void prefetch(wire::RequestId request, std::uint64_t address) override;
-  void record(wire::TraceEvent event) override;
+  void record(wire::TraceEvent event) override {
+    submit(bytes_of(wire::TraceCommand{.event = event}));
+  }
   void seal(wire::PeerId peer) override {
     pairs_->seal(peer);
     neighbour_pools().remove(peer);

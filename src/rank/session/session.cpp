@@ -5,7 +5,6 @@
 #include "base/settings.hpp"
 #include "bootstrap/environment.hpp"
 #include "rank/memory/fault_guard.hpp"
-#include "rank/session/priority.hpp"
 
 namespace orrery::rank {
 namespace {

@@ -32,7 +32,7 @@ bool Session::try_to_tend() {
          count += ReportReader::batch_records) {
       reports_.read(Caller::watchdog);
     }
-    reports_.expire_transfers(Clock::now());
+    reports_.call(&core::PairRings::expire, Clock::now());
     commands_.flush();
   }
   reports_.list_messages();

@@ -147,11 +147,9 @@ RequestState& Session::send(const Intent& intent, wire::SendCommand& command, By
   give_back(copy);
   // A collective's buffers stay mapped, so a step that is waited for needs no copy.
   Intent in_place = intent;
-  in_place.is_resident =
-      intent.fingerprint != nullptr && !intent.may_go_on_alone && !is_short(data) &&
-      data.size() <= wire::direct_payload_limit && reports_.direct() != nullptr &&
-      is_current(*intent.members) &&
-      reports_.direct()->is_connected_to(intent.members->table.peer_of(intent.peer));
+  in_place.is_resident = intent.fingerprint != nullptr && !intent.may_go_on_alone &&
+                         !is_short(data) && data.size() <= wire::direct_payload_limit &&
+                         may_go_directly(intent);
   held.unlock();
   if (!in_place.is_resident || !is_usable(data, Use::read))
     return post_bytes(intent, command, data, command.protocol);

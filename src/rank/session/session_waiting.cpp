@@ -7,7 +7,7 @@ Result<> Session::flush(const Deadline& deadline, Timeout patience) {
   Lock held(lock_);
   FlushLedger::Flush flush{.thread = FlushLedger::this_thread()};
   buffered_.begin(flush);
-  reports_.ask_for_direct_answers();
+  reports_.call(&core::DirectConnections::ask_for_answers);
   if (buffered_.take_news_for_agent() && phase() == Phase::attached)
     found_memory_for([&] { write(wire::FlushCommand{}); });
   held.unlock();

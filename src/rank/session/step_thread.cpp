@@ -12,7 +12,7 @@ void StepThread::start() {
                     "orrery-steps", [this] { run(); }, ProgressThread::stack_bytes) == 0;
 }
 
-bool StepThread::try_to_take(ProgressEngine::Lock& held, Task& task) {
+bool StepThread::try_to_take(Lock& held, Task& task) {
   // In a queue here, the task would be out of reach of a thread that waits for it.
   if (!is_running_ || std::exchange(is_busy_, true)) return false;
   tasks_.hand_over(task);
@@ -39,7 +39,7 @@ void StepThread::run() {
   while (true) {
     const std::uint32_t calls = calls_;
     const bool is_last_round = stopping_;
-    ProgressEngine::Lock held(lock_);
+    Lock held(lock_);
     while (Task* task = tasks_.take_handed_over()) {
       progress_.advance(held, *task);
       is_busy_ = false;

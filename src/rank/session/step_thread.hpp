@@ -9,10 +9,10 @@ namespace orrery::rank {
 
 /// Advances the tasks whose steps may take long in place of the progress thread, which has messages
 /// to match meanwhile. It is started for the first of those, so most sessions have none.
-class StepThread {
+class StepThread : SessionParts {
  public:
   StepThread(const SessionParts& parts, ProgressEngine& progress)
-      : lock_(parts.lock), tasks_(parts.tasks), progress_(progress) {}
+      : SessionParts(parts), progress_(progress) {}
   StepThread(const StepThread&) = delete;
   StepThread& operator=(const StepThread&) = delete;
   ~StepThread() { stop(); }
@@ -22,7 +22,7 @@ class StepThread {
   void start();
   /// For the progress thread, with a task that is running. It may put the lock down meanwhile.
   /// False if this one has another task, or the system has refused it.
-  bool try_to_take(ProgressEngine::Lock& held, Task& task);
+  bool try_to_take(Lock& held, Task& task);
   /// Once the progress thread has ended. Returns when no task is left with this one.
   void stop();
 
@@ -30,8 +30,6 @@ class StepThread {
   void run();
   void call();
 
-  SessionLock& lock_;
-  TaskQueue& tasks_;
   ProgressEngine& progress_;
   std::atomic<std::uint32_t> calls_ = 0;
   std::atomic<bool> stopping_ = false;

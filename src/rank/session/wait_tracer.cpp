@@ -2,10 +2,6 @@
 
 #include <unistd.h>
 
-#include <mutex>
-
-#include "rank/api/errors.hpp"
-
 namespace orrery::rank {
 namespace {
 
@@ -14,7 +10,7 @@ constexpr Duration shortest_wait = 10us;
 
 }  // namespace
 
-void WaitTracer::end_wait(Instant start, bool has_timed_out) {
+void WaitTracer::record_wait(Instant start, bool has_timed_out) {
   const Instant end = Clock::now();
   if (end - start < shortest_wait) return;
   record(wire::Milestone::waited, end, end - start, has_timed_out ? Cause::timed_out : Cause::none);
@@ -28,7 +24,8 @@ void WaitTracer::record(wire::Milestone milestone, Instant time, Duration length
                                              .length = static_cast<std::uint64_t>(length / 1ns)}};
   const std::scoped_lock held(lock_);
   // Without memory the event is left out, which is better than failing a wait that has succeeded.
-  if (is_on()) std::ignore = found_memory_for([&] { commands_.write(bytes_of(command)); });
+  if (reports_.traces())
+    std::ignore = found_memory_for([&] { commands_.write(bytes_of(command)); });
 }
 
 }  // namespace orrery::rank

@@ -13,15 +13,11 @@
 namespace orrery::rank {
 
 /// Any thread may call it, without the session's lock.
-class Waits {
+class Waits : SessionParts {
  public:
   Waits(const SessionParts& parts, const ChannelView& view, const Descriptor& work_bell,
         ProgressEngine& progress)
-      : channel_(parts.channel),
-        lock_(parts.lock),
-        commands_(parts.commands),
-        reports_(parts.reports),
-        tasks_(parts.tasks),
+      : SessionParts(parts),
         board_(view.lending_board()),
         command_flag_(view.command_flag()),
         work_bell_(work_bell),
@@ -44,12 +40,12 @@ class Waits {
       wait_meter_.end_test(has_held);
       return has_held;
     }
-    WaitTracer::Wait traced(wait_tracer_);
+    const Instant traced_since = wait_tracer_.begin_wait();
     // A neighbour's answer takes less time than telling the agent of the wait would add to it.
     // But the progress thread must know at once that a collective is looked after.
     const bool is_quick = reports_.expects_neighbour() && tasks_.awaited() == Task::Awaited{};
     for (int looks = is_quick ? quick_looks : 1; looks > 0; --looks) {
-      if (holds()) return true;
+      if (holds()) return wait_tracer_.end_wait(traced_since, true);
       spin_pause();
     }
     begin_waiting();
@@ -57,8 +53,7 @@ class Waits {
     const bool has_held = spin_then_sleep(std::cref(holds), deadline, nap);
     wait_meter_.end(has_held);
     end_waiting();
-    if (!has_held) traced.time_out();
-    return has_held;
+    return wait_tracer_.end_wait(traced_since, has_held);
   }
   /// Sleeps once, unless `holds`. It is no wait of the application's, for a trace or for the agent.
   void doze(const std::function<bool()>& holds, Duration nap) { sleep_unless(holds, nap, false); }
@@ -71,8 +66,6 @@ class Waits {
   void mark_step() { wait_tracer_.mark_step(); }
 
  private:
-  using Lock = ProgressEngine::Lock;
-
   /// They take about 2 us.
   static constexpr int quick_looks = 64;
 
@@ -103,17 +96,12 @@ class Waits {
   void end_batching();
   void sleep_unless(const std::function<bool()>& holds, Duration nap, bool may_yield);
 
-  ipc::Channel& channel_;
-  SessionLock& lock_;
-  CommandWriter& commands_;
-  ReportReader& reports_;
-  TaskQueue& tasks_;
   const ipc::LendingBoard& board_;
   const ipc::CommandFlag& command_flag_;
   const Descriptor& work_bell_;  ///< The present agent's, under the lock.
   ProgressEngine& progress_;
   std::atomic<wire::CoreLayout> layout_{};
-  WaitTracer wait_tracer_{lock_, commands_, reports_.traces()};
+  WaitTracer wait_tracer_{*this};
   WaitMeter wait_meter_{channel_.waits};
 
   alignas(cache_line_bytes) std::atomic<std::uint32_t> waiting_threads_ = 0;
