@@ -1,9 +1,7 @@
 # Shards for threads
 
-**Decision.** MPI's component takes no common lock for the program's messages. The threads of an endpoint still share the library's lock.
-
-Shards that remove it were built and tested, and meet their aim with four threads. They are **not in the library,** as they add about 620 lines. The commit "rank: threads in separate contexts have rings, receives and locks of their own" and those after it have the code, the tests and the documents.
-There a busy context gets a pair ring of its own, and its receives wait beside that ring, under the lock of one of 16 shards.
+**Decision.** A context whose threads are busy gets a pair ring of its own, and its receives wait beside that ring, under the lock of a shard. MPI's component takes no common lock for the program's messages.
+The code calls them **stripes,** as a shard is a part of a checkpoint. [The data path](../docs/data-path.md#pair-rings) has the rules.
 
 ## The problem
 
@@ -19,18 +17,19 @@ The ceiling was measured first. Four pinned threads with an endpoint each passed
 | Shards by context and tag, with side rings behind each pair ring | Built earlier: 4.5 to 9.1 M/s against 26.1 for ranks. A tag mask spans such shards, so they needed permits, a time in each record and a merge. They fell back on one common ring, and were charged to no budget. |
 | A hidden endpoint for each shard | Argued. `with_context` exchanges no addresses, the budgets multiply, and [two endpoints can disagree about a loss](bugs/mpi/mpi-rank-is-lost-to-messages-but-not-to-windows.md). |
 | A matcher and rings to the agent for each shard | Argued. Every notice of a peer becomes a barrier across matchers, and the agent would count credit for each. It is the only one that helps between machines. |
-| **Ordinary pair rings, named by context, and a list of receives beside each** | Built, and the best. The broker's budgets, sealing, arming and order apply as they are. Contexts have no order among them, so nothing is merged. |
+| **Ordinary pair rings, named by context, and a list of receives beside each** | Chosen. The broker's budgets, sealing, arming and order apply as they are. Contexts have no order among them, so nothing is merged. |
 
 Three choices keep it small:
 
 - **A shard's lock is a reader's lock of the session.** Its holder may read the phase, the members and the budgets, and the holder of the session's lock may change a shard. So no existing path needed a new lock. Taking the session's lock shuts only the shards that have been used since, and one thread alone pays for a test of one word.
 - **The ring is recalled for anything unusual.** So only the matcher ever fails, cancels or truncates a receive, or keeps a message.
-- **A context that changes rings sends one message through the agent.** The existing rule for that way then orders the two rings.
+- **A context stays off the common ring from when it asks for its own,** and the receiver reads all rings before it opens one. It goes back only after its own has been read to the end.
+  At first a flag kept each ring shut until one message had gone through the agent. That was longer, and any context's message cleared it.
 
 A waiting thread at first had its receive recalled after 50 us. With 16 threads each recall shut the other 15 shards, whose waits then ran out too: 15.5 to 37.7 M/s against 54 for ranks.
-It now stays for 1 ms where the ranks have cores of their own, and lends its core from there.
+It now stays for 1 ms where the ranks have cores of their own, and lends its core from there. After about 1,000 looks it also yields, as threads may outnumber cores (argued).
 
-In MPI, communicators with the same members had one context. With the shards they take turns in 16. In the component as it is, each thread has a shelf for its transfers, and a transfer is locked by itself, so a thread that waits holds nothing that others need.
+In MPI, communicators with the same members had one context. They now take turns in 16. Each thread has a shelf for its transfers, and a transfer is locked by itself, so a thread that waits holds nothing that others need.
 
 ## Measurements
 
@@ -81,7 +80,8 @@ SWIFT ran with two ranks of two threads on four cores of a very busy host. By th
 - **One context is still serial.** A pair has one offer open at a time, and each moves the matcher's lines between cores. Open MPI's synchronous send doesn't wait in its post. An ordinary message with a receipt at its match would do the same, [at the cost of a second abort path](offers-in-rings.md#the-options).
 - **Shards serve only short messages between neighbours.** A context that also awaits another machine, or has carried an offer, stays with the matcher. So does a receive into the allocator's memory, whose holds have one lock.
 - **The rings of contexts take half of a receiver's 2 MB at most,** which is 32 of them. Further contexts use the common ring.
-- `orrery status` doesn't list a receive that waits in a shard, for as long as others match there in every tick.
+- `orrery status` doesn't list a receive that waits in a shard, for as long as others match there in every tick. Nor does it count the time that a thread waits there.
+- **A wait for any of several requests, or a cookie, recalls its receives.** So `MPI_Waitany` and the libfabric provider gain only in their sends.
 
 ## What was kept
 

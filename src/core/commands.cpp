@@ -120,11 +120,9 @@ bool Engine::execute(Endpoint& endpoint, const wire::SendCommand& command, ByteV
     return resolver_.hold(command.peer, command.request, {&endpoint, held});
   }
   if (!Endpoints::begin(endpoint, command.request)) return false;
-  if (command.peer.machine == endpoint.id.machine) {
-    pair_broker_.note_send(endpoint, command.peer.slot);
-  } else if (directory_.is_sibling(command.peer.machine)) {
-    pair_broker_.outlets().note_send(endpoint, command.peer);
-  }
+  pair_broker_.note_send(endpoint, command.peer, wire::common_ring);
+  if (const wire::RingName own = wire::ring_of(command.context); own != wire::common_ring)
+    pair_broker_.note_send(endpoint, command.peer, own);
   if (!is_possible(command.buffer)) {
     endpoints_.fail(endpoint, command.request, Cause::bad_buffer, command.peer);
   } else if (command.direct.count != 0) {

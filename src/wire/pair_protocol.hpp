@@ -8,6 +8,13 @@
 
 namespace orrery::wire {
 
+/// Tells a pair's rings apart. All but one carry the messages of one of the application's contexts.
+using RingName = Strong<struct RingNameKind, std::uint32_t>;
+inline constexpr RingName common_ring{};
+constexpr RingName ring_of(Context context) {
+  return context.value < private_contexts ? RingName{context.value + 1} : common_ring;
+}
+
 enum class PairRequest : std::uint8_t {
   ring,    ///< The sender asks for a ring, or a larger one. It gets `granted` or `refused`.
   wake,    ///< The sender has published a record in a ring that was armed, or in a segment.
@@ -26,7 +33,7 @@ struct PairCommand {
   std::uint64_t number = 0;
   std::uint64_t bytes = 0;  ///< For `ring` the capacity, and for `copied` how many are in place.
   RequestId receive;        ///< For `copied`.
-  std::uint32_t also_unused = 0;
+  RingName ring;
 };
 
 enum class PairEvent : std::uint8_t {
@@ -57,7 +64,7 @@ struct PairNotice {
   // For `push` and `pull`, this end's request, and the part of its buffer that is to be copied.
   Extent buffer;
   RequestId request;
-  std::uint32_t also_unused = 0;
+  RingName ring;
 
   [[nodiscard]] bool is_for_sender() const { return event < PairEvent::opened; }
 };
@@ -92,6 +99,8 @@ struct PairFrame {
   std::uint64_t capacity = 0;  ///< For `ask` and `granted`.
   Incarnation of_sender;
   Incarnation of_receiver;  ///< For `granted`.
+  RingName ring;
+  std::uint32_t also_unused = 0;
 };
 
 static_assert(Plain<PairFrame> && Plain<PairCommand> && Plain<PairNotice>);

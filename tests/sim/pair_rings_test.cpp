@@ -59,6 +59,71 @@ TEST(Simulation, APairOfTwoEnginesGetsARing) {
   EXPECT_EQ(world.timeline.violation(), "");
 }
 
+TEST(Simulation, RingsOfContextsKeepThePromises) {
+  for (std::uint64_t seed = 0; seed < seeds / 4; ++seed) {
+    const TrialPlan plan{.seed = seed,
+                         .stops = seed % 6 == 3,
+                         .leavers = seed % 6 == 4,
+                         .pairs = true,
+                         .stripes = true,
+                         .engines = seed % 4 == 1};
+    EXPECT_EQ(run_trial(plan).violation, "")
+        << "replay with: simulate --verbose --pairs --stripes --seed " << seed
+        << (plan.stops ? " --stops" : "") << (plan.leavers ? " --leavers" : "")
+        << (plan.engines ? " --engines" : "");
+  }
+}
+
+/// Receives and their messages in one of two contexts, in any order and with some of each oddity.
+void play_window(CheckedWorld& world, Process& sender, Process& receiver) {
+  Random& random = world.random();
+  const Context context{static_cast<std::uint32_t>(random.below(2))};
+  const bool has_tags = random.one_in(3);
+  const auto tag_of = [&](std::uint64_t place) { return Tag{has_tags ? place : 0}; };
+  constexpr std::uint64_t window = 6;
+  for (std::uint64_t sends = 0, receives = 0; sends < window || receives < window;) {
+    if (sends == window || (receives < window && !random.one_in(4))) {
+      receiver.receive(random.one_in(40) ? wire::any_peer : sender.id(),
+                       {.length = random.one_in(40) ? 4U : 100U,
+                        .tag = tag_of(window - ++receives),
+                        .context = context});
+      if (random.one_in(60))
+        receiver.cancel(receiver.receive(sender.id(), {.tag = {window}, .context = context}));
+    } else {
+      sender.send(receiver.id(),
+                  {.length = random.one_in(80) ? 20 * kibibyte : random.up_to(100),
+                   .tag = tag_of(sends++),
+                   .context = context,
+                   .protocol = random.one_in(60) ? Protocol::eager : Protocol::automatic});
+    }
+    world.run_for(random.between(0us, 3us));
+  }
+  world.run_for(random.one_in(20) ? 20ms : 5ms);
+}
+
+/// The trials' contexts are hardly ever empty, so few of their receives get into a stripe.
+TEST(Simulation, StripesKeepThePromises) {
+  std::uint64_t messages = 0;
+  for (std::uint64_t seed = 0; seed < seeds / 4; ++seed) {
+    CheckedWorld world({.machines = 1,
+                        .ranks_per_machine = 2,
+                        .rank_delay = seed % 2 == 0 ? 0us : 20us,
+                        .messages_before_ring = 0,
+                        .stripes = true,
+                        .seed = seed});
+    Process& sender = world.rank(0);
+    Process& receiver = world.rank(1);
+    for (int count = 0; count < 50; ++count) play_window(world, sender, receiver);
+    const Operation& last = receiver.receive(sender.id(), {});
+    sender.leave();
+    world.run_for(1s);
+    EXPECT_TRUE(last.done() && !last.succeeded()) << seed;
+    EXPECT_EQ(world.verdict(true), "") << seed;
+    messages += receiver.library().pairs().stripe_messages;
+  }
+  EXPECT_GT(messages, 10 * seeds);
+}
+
 std::string first_violation(Pairs::Bug bug) {
   for (std::uint64_t seed = 0; seed < 400; ++seed) {
     TrialPlan plan{

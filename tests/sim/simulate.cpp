@@ -25,6 +25,7 @@ int main(int count, char** arguments) {
   app.add_flag("--addresses", plan.addresses, "favour addresses that outrun news of a restart");
   app.add_flag("--pairs", plan.pairs, "give neighbours pair rings, and favour their messages");
   app.add_flag("--engines", plan.engines, "with --pairs, give each machine two engines");
+  app.add_flag("--stripes", plan.stripes, "with --pairs, give contexts rings of their own");
   app.add_flag("--direct", plan.direct, "give pairs direct connections, and favour their messages");
   app.add_flag("--suspensions", plan.suspensions, "favour suspensions of the whole job");
   app.add_flag("--cards", plan.cards, "give slices the rules of a real card");

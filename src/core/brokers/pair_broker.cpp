@@ -9,6 +9,8 @@ using wire::PairEvent;
 using wire::PairRing;
 
 constexpr std::uint64_t largest_first_ring = 64 * kibibyte;
+/// A smaller one would serve a context worse than the common ring does.
+constexpr std::uint64_t least_for_context = 32 * kibibyte;
 /// For anything shorter, the further turn of the agent would cost more than the ring saves.
 constexpr std::uint64_t shortest_transfer = 32 * kibibyte;
 /// Above this, the agent's one copy beats the ring's two if it has cores to spare, or if the
@@ -27,14 +29,13 @@ std::uint64_t notices_read_by(const Endpoint& receiver) {
 bool PairBroker::execute(Endpoint& endpoint, const wire::PairCommand& command, bool is_held) {
   switch (command.request) {
     case wire::PairRequest::ring:
-      if (is_held || !ask(endpoint, command)) {
-        const wire::PairNotice refusal{.event = PairEvent::refused, .peer = command.peer};
-        endpoints_.notify(endpoint, refusal, {}, false);
-      }
+      if (is_held || !ask(endpoint, command))
+        tell(endpoint, command.peer, {.event = PairEvent::refused}, command.ring);
       return true;
     case wire::PairRequest::wake:
-      directory_.is_sibling(command.peer.machine) ? outlets_.wake(endpoint, command.peer)
-                                                  : wake({endpoint.id, command.peer.slot});
+      directory_.is_sibling(command.peer.machine)
+          ? outlets_.wake(endpoint, command)
+          : wake({endpoint.id, command.peer.slot, command.ring});
       return true;
     case wire::PairRequest::closed: close(endpoint, command); return true;
     case wire::PairRequest::copied: end_transfer(endpoint, command); return true;
@@ -42,9 +43,10 @@ bool PairBroker::execute(Endpoint& endpoint, const wire::PairCommand& command, b
   return false;
 }
 
-void PairBroker::note_send(const Endpoint& sender, wire::Slot receiver) {
-  const Ends ends{sender.id, receiver};
-  Ring* ring = find(ends);
+void PairBroker::note_send(const Endpoint& sender, wire::PeerId receiver, wire::RingName name) {
+  if (directory_.is_sibling(receiver.machine)) return outlets_.note_send(sender, receiver, name);
+  const Ends ends{sender.id, receiver.slot, name};
+  Ring* ring = receiver.machine == sender.id.machine ? find(ends) : nullptr;
   if (ring == nullptr) return;
   ++ring->sends;
   if (!std::exchange(ring->is_listed, true)) to_admit_.push_back(ends);
@@ -91,7 +93,7 @@ void PairBroker::end_transfer(Endpoint& receiver, const wire::PairCommand& comma
 bool PairBroker::receive(const Machine& machine, const wire::PairFrame& frame) {
   using wire::PairStep;
   if (frame.step > PairStep::closed || !directory_.is_sibling(machine.id)) return false;
-  const Ends ends{{machine.id, frame.sender}, frame.receiver};
+  const Ends ends{{machine.id, frame.sender}, frame.receiver, frame.ring};
   if (frame.step >= PairStep::granted) {
     outlets_.receive(machine, frame);
   } else if (frame.step == PairStep::wake) {
@@ -126,7 +128,7 @@ void PairBroker::admit(Ends ends, const Ring& ring, std::uint64_t sends) {
   Endpoint& receiver = *endpoints_.in(ends.receiver);
   if (may_talk(ends.sender, ring.sender, receiver) &&
       receiver.matcher.pair_notices - notices_read_by(receiver) < unread_notice_limit) {
-    tell(receiver, ends.sender, {.event = PairEvent::admitted, .number = sends});
+    tell(receiver, ends.sender, {.event = PairEvent::admitted, .number = sends}, ends.ring);
   }
 }
 
@@ -143,7 +145,7 @@ void PairBroker::tick() {
     const bool is_unwanted =
         is_gone(ends.sender, ring.sender) || ring.is_unused || admission_.is_tight(*receiver);
     if (is_unwanted && !std::exchange(ring.is_revoked, true))
-      tell(*receiver, ends.sender, {.event = PairEvent::revoked});
+      tell(*receiver, ends.sender, {.event = PairEvent::revoked}, ends.ring);
     ++entry;
   }
 }
@@ -155,8 +157,8 @@ bool PairBroker::ask(Endpoint& sender, const wire::PairCommand& command) {
     return false;
   if (directory_.is_sibling(command.peer.machine)) return outlets_.ask(sender, command);
   return command.peer.machine == sender.id.machine &&
-         grant({sender.id, command.peer.slot}, directory_.find(sender.id)->incarnation,
-               command.bytes, command.number);
+         grant({sender.id, command.peer.slot, command.ring},
+               directory_.find(sender.id)->incarnation, command.bytes, command.number);
 }
 
 bool PairBroker::grant(Ends ends, Incarnation sender, std::uint64_t wanted, std::uint64_t sends) {
@@ -170,7 +172,7 @@ bool PairBroker::grant(Ends ends, Incarnation sender, std::uint64_t wanted, std:
     if (earlier->is_unused || earlier->is_revoked) return false;
   }
   const std::uint64_t present = earlier != nullptr ? earlier->capacity : 0;
-  const std::uint64_t capacity = capacity_for(*receiver, present, wanted);
+  const std::uint64_t capacity = capacity_for(*receiver, ends.ring, present, wanted);
   if (capacity == present) {
     if (notices_read_by(*receiver) == receiver->matcher.pair_notices)
       tell(*receiver, ends.sender,
@@ -196,7 +198,7 @@ bool PairBroker::grant(Ends ends, Incarnation sender, std::uint64_t wanted, std:
                   .capacity = capacity,
                   .sends = sends,
                   .is_listed = true};
-  tell(*receiver, ends.sender, notice);
+  tell(*receiver, ends.sender, notice, ends.ring);
   notice.event = PairEvent::granted;
   notice.incarnation = directory_.find(receiver->id)->incarnation;
   tell_sender(ends, sender, notice);
@@ -211,12 +213,12 @@ void PairBroker::wake(Ends ends) {
   Ring* ring = find(ends);
   std::uint64_t& woken_at = ring != nullptr ? ring->woken_at : receiver->matcher.woken_at;
   if (notices_read_by(*receiver) < woken_at) return;
-  tell(*receiver, ends.sender, {.event = PairEvent::woken});
+  tell(*receiver, ends.sender, {.event = PairEvent::woken}, ends.ring);
   woken_at = receiver->matcher.pair_notices;
 }
 
 void PairBroker::close(Endpoint& receiver, const wire::PairCommand& command) {
-  const Ends ends{command.peer, receiver.id.slot};
+  const Ends ends{command.peer, receiver.id.slot, command.ring};
   const Ring* ring = find(ends);
   if (ring == nullptr || ring->serial != command.number) return;
   admission_.set_ring_capacity(receiver, receiver.credit.ring_capacity - ring->capacity);
@@ -232,15 +234,16 @@ std::uint64_t PairBroker::first_capacity() const {
                                    PairRing::smallest, largest_first_ring);
 }
 
-/// Growth leaves an eighth of the limit to first rings.
-std::uint64_t PairBroker::capacity_for(Endpoint& receiver, std::uint64_t present,
-                                       std::uint64_t wanted) {
-  const std::uint64_t limit = capacity_limit();
-  const std::uint64_t first = first_capacity();
+/// Growth leaves an eighth of the limit to first rings, and the rings of contexts leave half.
+std::uint64_t PairBroker::capacity_for(Endpoint& receiver, wire::RingName name,
+                                       std::uint64_t present, std::uint64_t wanted) {
+  const bool is_common = name == wire::common_ring;
+  const std::uint64_t limit = capacity_limit() / (is_common ? 1 : 2);
+  const std::uint64_t first = is_common ? first_capacity() : least_for_context;
   const std::uint64_t of_others = receiver.credit.ring_capacity - present;
   admission_.refresh(receiver);
   for (auto capacity = std::bit_ceil(std::clamp<std::uint64_t>(wanted, first, PairRing::largest));
-       capacity > present && capacity >= PairRing::smallest; capacity /= 2) {
+       capacity > present && capacity >= (is_common ? PairRing::smallest : first); capacity /= 2) {
     if (of_others + capacity <= (capacity > first ? limit / 8 * 7 : limit) &&
         admission_.can_spare(receiver, capacity - present)) {
       return capacity;
@@ -282,8 +285,10 @@ PairBroker::Ring* PairBroker::find(Ends ends) {
   return exists ? &found->second : nullptr;
 }
 
-void PairBroker::tell(Endpoint& endpoint, wire::PeerId peer, wire::PairNotice notice) {
+void PairBroker::tell(Endpoint& endpoint, wire::PeerId peer, wire::PairNotice notice,
+                      wire::RingName name) {
   notice.peer = peer;
+  notice.ring = name;
   notice.stamp = Stamp(environment_.host_now()).units();
   if (!notice.is_for_sender()) ++endpoint.matcher.pair_notices;
   endpoints_.notify(endpoint, notice, {}, notice.event == PairEvent::woken);
@@ -291,18 +296,20 @@ void PairBroker::tell(Endpoint& endpoint, wire::PeerId peer, wire::PairNotice no
 
 void PairBroker::tell_sender(Ends ends, Incarnation sender, const wire::PairNotice& notice) {
   if (Endpoint* local = local_sender(ends.sender, sender))
-    return tell(*local, {ends.sender.machine, ends.receiver}, notice);
+    return tell(*local, {ends.sender.machine, ends.receiver}, notice, ends.ring);
   if (!directory_.is_sibling(ends.sender.machine)) return;
   const wire::PairStep step = notice.event == PairEvent::granted   ? wire::PairStep::granted
                               : notice.event == PairEvent::refused ? wire::PairStep::refused
                                                                    : wire::PairStep::closed;
-  links_.reply(directory_[ends.sender.machine], wire::PairFrame{.step = step,
-                                                                .sender = ends.sender.slot,
-                                                                .receiver = ends.receiver,
-                                                                .number = notice.number,
-                                                                .capacity = notice.capacity,
-                                                                .of_sender = sender,
-                                                                .of_receiver = notice.incarnation});
+  const wire::PairFrame frame{.step = step,
+                              .sender = ends.sender.slot,
+                              .receiver = ends.receiver,
+                              .number = notice.number,
+                              .capacity = notice.capacity,
+                              .of_sender = sender,
+                              .of_receiver = notice.incarnation,
+                              .ring = ends.ring};
+  links_.reply(directory_[ends.sender.machine], frame);
 }
 
 }  // namespace orrery::core

@@ -35,8 +35,8 @@ class PairBroker : EnginePart {
 
   /// False if the command is malformed. `is_held` if operations with that peer have yet to start.
   bool execute(Endpoint& endpoint, const wire::PairCommand& command, bool is_held);
-  /// For each SendCommand to an endpoint of this engine.
-  void note_send(const Endpoint& sender, wire::Slot receiver);
+  /// For each SendCommand, and each ring that it could have taken.
+  void note_send(const Endpoint& sender, wire::PeerId receiver, wire::RingName name);
   bool receive(const Machine& machine, const wire::PairFrame& frame);
   void note_link_lost(const Machine& machine);
   PairOutlets& outlets() { return outlets_; }
@@ -49,6 +49,7 @@ class PairBroker : EnginePart {
   struct Ends {
     wire::PeerId sender;
     wire::Slot receiver;
+    wire::RingName ring{};
     friend auto operator<=>(Ends, Ends) = default;
   };
   struct Ring {
@@ -75,7 +76,8 @@ class PairBroker : EnginePart {
   }
   [[nodiscard]] std::uint64_t first_capacity() const;
   /// The capacity that a ring of `present` may have from now on.
-  std::uint64_t capacity_for(Endpoint& receiver, std::uint64_t present, std::uint64_t wanted);
+  std::uint64_t capacity_for(Endpoint& receiver, wire::RingName name, std::uint64_t present,
+                             std::uint64_t wanted);
   bool may_talk(wire::PeerId sender, Incarnation start, Endpoint& receiver);
   /// Null unless that start is attached to this engine.
   Endpoint* local_sender(wire::PeerId sender, Incarnation start);
@@ -84,7 +86,8 @@ class PairBroker : EnginePart {
   Endpoint* endpoint_of(wire::Slot slot, SessionId session);
   /// Null unless the ring's receiver is still there.
   Ring* find(Ends ends);
-  void tell(Endpoint& endpoint, wire::PeerId peer, wire::PairNotice notice);
+  void tell(Endpoint& endpoint, wire::PeerId peer, wire::PairNotice notice,
+            wire::RingName name = {});
   void tell_sender(Ends ends, Incarnation sender, const wire::PairNotice& notice);
 
   Admission& admission_;

@@ -23,7 +23,7 @@ bool PairOutlets::ask(Endpoint& sender, const wire::PairCommand& command) {
   Machine& machine = directory_[command.peer.machine];
   links_.want(machine);
   if (!machine.link.wanted()) return false;
-  const Ends ends{sender.id.slot, command.peer};
+  const Ends ends{sender.id.slot, command.peer, command.ring};
   Outlet& outlet = outlets_[ends];
   if (sender_of(ends, outlet) != &sender) outlet = {directory_.find(sender.id)->incarnation};
   if (std::exchange(outlet.has_asked, true)) return false;
@@ -32,30 +32,31 @@ bool PairOutlets::ask(Endpoint& sender, const wire::PairCommand& command) {
   return true;
 }
 
-void PairOutlets::note_send(const Endpoint& sender, wire::PeerId receiver) {
-  const auto found = outlets_.find({sender.id.slot, receiver});
+void PairOutlets::note_send(const Endpoint& sender, wire::PeerId receiver, wire::RingName name) {
+  const auto found = outlets_.find({sender.id.slot, receiver, name});
   if (found == outlets_.end()) return;
   ++found->second.sends;
   to_admit_.insert(found->first);
 }
 
 void PairOutlets::receive(const Machine& machine, const wire::PairFrame& frame) {
-  const Ends ends{frame.sender, {machine.id, frame.receiver}};
+  const Ends ends{frame.sender, {machine.id, frame.receiver}, frame.ring};
   const auto found = outlets_.find(ends);
   if (found == outlets_.end() || found->second.sender != frame.of_sender) return;
   Outlet& outlet = found->second;
   Endpoint* sender = sender_of(ends, outlet);
   if (sender == nullptr) return;
   wire::PairNotice notice{.event = PairEvent::granted,
-                          .peer = ends.second,
+                          .peer = ends.receiver,
                           .capacity = static_cast<std::uint32_t>(frame.capacity),
                           .number = frame.number,
-                          .incarnation = frame.of_receiver};
+                          .incarnation = frame.of_receiver,
+                          .ring = ends.ring};
   if (frame.step == PairStep::closed) {
     notice.event = PairEvent::closed;
     outlet.has_ring = false;
-  } else if (frame.step == PairStep::granted && may_pair(*sender, ends.second) &&
-             directory_.find(ends.second)->incarnation == frame.of_receiver &&
+  } else if (frame.step == PairStep::granted && may_pair(*sender, ends.receiver) &&
+             directory_.find(ends.receiver)->incarnation == frame.of_receiver &&
              environment_.host.share_ring_end(*sender->session, notice)) {
     outlet.has_ring = true;
     to_admit_.insert(ends);
@@ -70,11 +71,12 @@ void PairOutlets::receive(const Machine& machine, const wire::PairFrame& frame) 
 void PairOutlets::note_link_lost(const Machine& machine) {
   absl::erase_if(outlets_, [&](const auto& entry) {
     const auto& [ends, outlet] = entry;
-    if (ends.second.machine != machine.id) return false;
+    if (ends.receiver.machine != machine.id) return false;
     if (Endpoint* sender = sender_of(ends, outlet)) {
-      for (const PairEvent event : {PairEvent::closed, PairEvent::refused})
-        endpoints_.notify(*sender, wire::PairNotice{.event = event, .peer = ends.second}, {},
-                          false);
+      for (const PairEvent event : {PairEvent::closed, PairEvent::refused}) {
+        const wire::PairNotice notice{.event = event, .peer = ends.receiver, .ring = ends.ring};
+        endpoints_.notify(*sender, notice, {}, false);
+      }
     }
     return true;
   });
@@ -84,15 +86,15 @@ void PairOutlets::flush() {
   absl::erase_if(to_admit_, [&](Ends ends) {
     const auto found = outlets_.find(ends);
     if (found == outlets_.end() || !found->second.has_ring) return true;
-    if (!sender_.is_clear(ends.second)) return false;
+    if (!sender_.is_clear(ends.receiver)) return false;
     const Outlet& outlet = found->second;
     Endpoint* sender = sender_of(ends, outlet);
-    if (sender != nullptr && may_pair(*sender, ends.second))
+    if (sender != nullptr && may_pair(*sender, ends.receiver))
       write(ends, {.step = PairStep::admit, .number = outlet.sends, .of_sender = outlet.sender});
     return true;
   });
   absl::erase_if(to_wake_, [&](Ends ends) {
-    if (directory_[ends.second.machine].link.stream.unsent().size() > backlog_for_wake_ups)
+    if (directory_[ends.receiver.machine].link.stream.unsent().size() > backlog_for_wake_ups)
       return false;
     write(ends, {.step = PairStep::wake});
     return true;
@@ -105,16 +107,17 @@ void PairOutlets::tick() {
 }
 
 Endpoint* PairOutlets::sender_of(Ends ends, const Outlet& outlet) {
-  Endpoint* sender = endpoints_.in(ends.first);
+  Endpoint* sender = endpoints_.in(ends.sender);
   const bool is_there = sender != nullptr && sender->session &&
                         directory_.find(sender->id)->incarnation == outlet.sender;
   return is_there ? sender : nullptr;
 }
 
 void PairOutlets::write(Ends ends, wire::PairFrame frame) {
-  frame.sender = ends.first;
-  frame.receiver = ends.second.slot;
-  links_.reply(directory_[ends.second.machine], frame);
+  frame.sender = ends.sender;
+  frame.receiver = ends.receiver.slot;
+  frame.ring = ends.ring;
+  links_.reply(directory_[ends.receiver.machine], frame);
 }
 
 }  // namespace orrery::core

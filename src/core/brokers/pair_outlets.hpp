@@ -21,11 +21,11 @@ class PairOutlets : EnginePart {
   bool may_pair(Endpoint& endpoint, wire::PeerId peer);
   /// False if the request is refused at once.
   bool ask(Endpoint& sender, const wire::PairCommand& command);
-  void wake(const Endpoint& sender, wire::PeerId receiver) {
-    to_wake_.emplace(sender.id.slot, receiver);
+  void wake(const Endpoint& sender, const wire::PairCommand& command) {
+    to_wake_.insert({sender.id.slot, command.peer, command.ring});
   }
   /// For each SendCommand to an endpoint of another engine.
-  void note_send(const Endpoint& sender, wire::PeerId receiver);
+  void note_send(const Endpoint& sender, wire::PeerId receiver, wire::RingName name);
   void receive(const Machine& machine, const wire::PairFrame& frame);
   void note_link_lost(const Machine& machine);
   /// It comes before the links' own.
@@ -33,7 +33,12 @@ class PairOutlets : EnginePart {
   void tick();
 
  private:
-  using Ends = std::pair<wire::Slot, wire::PeerId>;
+  struct Ends {
+    wire::Slot sender;
+    wire::PeerId receiver;
+    wire::RingName ring;
+    friend auto operator<=>(Ends, Ends) = default;
+  };
   struct Outlet {
     Incarnation sender;
     std::uint64_t sends = 0;  ///< As the sender counts them.

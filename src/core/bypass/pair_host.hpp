@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "wire/commands.hpp"
 #include "wire/pair_protocol.hpp"
 
 namespace orrery::core {
@@ -30,6 +31,8 @@ class PairHost {
   virtual void start_ticking() = 0;
   /// Comes before each batch of messages. After a no, those stay where they are.
   virtual bool finds_memory() { return true; }
+  /// The receive has waited in a stripe, and the matcher is about to get it.
+  virtual void note_recalled(const wire::ReceiveCommand& /*receive*/) {}
 
   /// Copies the bytes to the report's address, and then completes the request.
   virtual void complete_read(const wire::CompletionReport& report, ByteView bytes) = 0;

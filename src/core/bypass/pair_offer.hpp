@@ -31,6 +31,7 @@ struct PairOffer {
   Incarnation incarnation;
   std::shared_ptr<PairMemory> memory;
   std::uint64_t end = 0;
+  wire::RingName ring{};
 };
 
 }  // namespace orrery::core

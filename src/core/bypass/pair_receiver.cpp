@@ -16,8 +16,13 @@ void PairReceiver::check_dormant() {
   }
 }
 
-bool PairReceiver::poll(wire::PeerId source) {
-  Ring* ring = find(source);
+bool PairReceiver::poll(wire::PeerId source, Context context) {
+  Ring* own = find(source, wire::ring_of(context));
+  if (own != nullptr) recall(*own);
+  return poll(own) && poll(find(source));
+}
+
+bool PairReceiver::poll(Ring* ring) {
   if (ring == nullptr || !PairRing::poll(ring->reader.next_word())) return true;
   begin_polling(*ring);
   return read(*ring);
@@ -33,7 +38,10 @@ bool PairReceiver::tick(Instant now) {
     Ring& ring = *polled_[place];
     if (++ring.idle_ticks > idle_ticks_until_dormant && ring.reader.try_to_arm()) end_polling(ring);
   }
-  is_ticking_ = !polled_.empty();
+  for (auto& [key, ring] : rings_) {
+    if (ring.is_delegated && !count_matches(ring)) recall(ring);
+  }
+  is_ticking_ = !polled_.empty() || delegated_count_ > 0;
   return is_ticking_;
 }
 
@@ -46,7 +54,7 @@ bool PairReceiver::apply(const wire::PairNotice& notice) {
   if (notice.event == wire::PairEvent::opened) open(notice);
   if (notice.event == wire::PairEvent::opened || notice.event == wire::PairEvent::crowded)
     return true;
-  Ring* ring = find(notice.peer);
+  Ring* ring = find(notice.peer, notice.ring);
   if (notice.event == wire::PairEvent::pull) transfers_.begin_pull(notice, ring != nullptr);
   if (ring == nullptr) return true;
   if (notice.event == wire::PairEvent::pull) {
@@ -61,12 +69,14 @@ bool PairReceiver::apply(const wire::PairNotice& notice) {
   return true;
 }
 
-/// Ends the ring that the notice has no further use for, if there is one.
+/// Ends the ring that the notice has no further use for, if there is one. The messages of a new
+/// ring may follow those of any other.
 bool PairReceiver::close_for(const wire::PairNotice& notice) {
   if (notice.event == wire::PairEvent::crowded) return close_largest_idle(notice.capacity);
-  if (notice.event == wire::PairEvent::revoked) return seal(notice.peer);
-  Ring* earlier = notice.event == wire::PairEvent::opened ? find(notice.peer) : nullptr;
-  return earlier == nullptr || drain_and_remove(*earlier);
+  if (notice.event == wire::PairEvent::opened && !poll_all()) return false;
+  Ring* ring = find(notice.peer, notice.ring);
+  if (ring != nullptr && notice.event == wire::PairEvent::revoked) return close(*ring);
+  return ring == nullptr || notice.event != wire::PairEvent::opened || drain_and_remove(*ring);
 }
 
 void PairReceiver::decline(const wire::PairNotice& pull) {
@@ -85,8 +95,11 @@ void PairReceiver::doubt(Context first, Context last) {
 }
 
 bool PairReceiver::seal(wire::PeerId source) {
-  Ring* ring = find(source);
-  return ring == nullptr || close(*ring);
+  for (;;) {
+    const auto first = rings_.lower_bound({source, {}});
+    if (first == rings_.end() || first->second.source != source) return true;
+    if (!close(first->second)) return false;
+  }
 }
 
 bool PairReceiver::seal_all() {
@@ -95,8 +108,8 @@ bool PairReceiver::seal_all() {
   return rings_.empty();
 }
 
-PairReceiver::Ring* PairReceiver::find(wire::PeerId source) {
-  const auto found = rings_.find(source);
+PairReceiver::Ring* PairReceiver::find(wire::PeerId source, wire::RingName name) {
+  const auto found = rings_.find({source, name});
   return found != rings_.end() ? &found->second : nullptr;
 }
 
@@ -104,12 +117,14 @@ void PairReceiver::open(const wire::PairNotice& notice) {
   std::unique_ptr<PairMemory> memory = host_.map_ring(notice);
   // A ring that is left like this has never admitted its sender.
   if (!memory || is_closed_ || rings_.size() == PolledWords::limit)
-    return report_closed(notice.peer, notice.number);
+    return report_closed(notice.peer, notice.ring, notice.number);
   const wire::PairReader reader({memory->start(), notice.capacity});
   polled_.reserve(rings_.size() + 1);
-  Ring fresh{notice.peer, notice.incarnation, notice.number, std::move(memory), reader};
-  Ring& ring = rings_.emplace(notice.peer, std::move(fresh)).first->second;
+  Ring fresh{notice.peer,   notice.ring,       notice.incarnation,
+             notice.number, std::move(memory), reader};
+  Ring& ring = rings_.emplace(std::pair(notice.peer, notice.ring), std::move(fresh)).first->second;
   capacity_ += notice.capacity;
+  has_had_ring_of_context_ |= notice.ring != wire::common_ring;
   show_doubts(ring);
   begin_polling(ring);
 }
@@ -190,6 +205,7 @@ void PairReceiver::judge_offer(Ring& ring, const wire::PairEnvelope& envelope, B
   using Verdict = wire::OfferWord::Verdict;
   PairHeader& header = ring.reader.ring().header();
   const std::uint64_t end = ring.reader.position();
+  ring.has_had_offer = true;
   if (header.offers.verdict_on(end) != Verdict::open) return;
   const bool is_pooled = envelope.kind != wire::PairRecord::offer;
   const wire::PooledPayload place =
@@ -229,7 +245,7 @@ bool PairReceiver::has_taker(Context context, wire::PeerId source, Tag tag, std:
 
 /// An open ring that has been read proves that no earlier message is on its way.
 bool PairReceiver::take_own(const wire::SendCommand& command, ByteView payload) {
-  if (!sender_.is_open(command.peer, command.context) || !poll(command.peer)) return false;
+  if (!sender_.is_open(command) || !poll(command.peer, command.context)) return false;
   const Ring* ring = find(command.peer);
   if (ring == nullptr || !has_taker(command.context, command.peer, command.tag, payload.size()))
     return false;
@@ -270,6 +286,7 @@ bool PairReceiver::is_within_allowance(std::size_t further_bytes) {
 }
 
 void PairReceiver::begin_polling(Ring& ring) {
+  recall(ring);
   ring.idle_ticks = 0;
   if (ring.place != Ring::dormant) return;
   ring.place = polled_.size();
@@ -298,6 +315,7 @@ void PairReceiver::show_doubts(const Ring& ring) const {
 /// No room is given back meanwhile, so not even a scribbler can keep records coming. A ring that
 /// can't be read to its end yet is polled, and the next `read` goes on closing it.
 bool PairReceiver::drain_and_remove(Ring& ring) {
+  recall(ring);
   ring.is_closing = true;
   ring.reader.ring().header().admitted.store(0);
   while (!ring.reader.try_to_seal()) {
@@ -311,15 +329,14 @@ bool PairReceiver::drain_and_remove(Ring& ring) {
   }
   end_polling(ring);
   capacity_ -= ring.reader.ring().capacity();
-  rings_.erase(rings_.find(ring.source));
+  rings_.erase(rings_.find({ring.source, ring.name}));
   return true;
 }
 
 bool PairReceiver::close(Ring& ring) {
-  const wire::PeerId source = ring.source;
-  const std::uint64_t serial = ring.serial;
+  const auto [source, name, serial] = std::tuple(ring.source, ring.name, ring.serial);
   if (!drain_and_remove(ring)) return false;
-  report_closed(source, serial);
+  report_closed(source, name, serial);
   return true;
 }
 
@@ -330,7 +347,8 @@ bool PairReceiver::close_largest_idle(std::uint32_t spared_capacity) {
   for (auto& [source, ring] : rings_) {
     if (ring.is_closing) return close(ring);
     const auto idle = static_cast<std::int32_t>(latest_.units() - ring.dormant_since.units());
-    if (ring.place != Ring::dormant || idle < about_two_seconds) continue;
+    if (ring.place != Ring::dormant || ring.is_delegated || idle < about_two_seconds) continue;
+    if (ring.name != wire::common_ring) return close(ring);
     if (largest == nullptr || ring.reader.ring().capacity() > largest->reader.ring().capacity())
       largest = &ring;
   }
@@ -338,9 +356,9 @@ bool PairReceiver::close_largest_idle(std::uint32_t spared_capacity) {
          close(*largest);
 }
 
-void PairReceiver::report_closed(wire::PeerId source, std::uint64_t serial) {
-  host_.submit(bytes_of(
-      wire::PairCommand{.request = wire::PairRequest::closed, .peer = source, .number = serial}));
+void PairReceiver::report_closed(wire::PeerId source, wire::RingName name, std::uint64_t serial) {
+  host_.submit(bytes_of(wire::PairCommand{
+      .request = wire::PairRequest::closed, .peer = source, .number = serial, .ring = name}));
 }
 
 }  // namespace orrery::core

@@ -8,6 +8,11 @@
 // A send has succeeded once it is in the ring, so a ring is always read to its end before it is
 // sealed. A dormant ring is armed and costs nothing, so polling doesn't grow with idle pairs.
 //
+// A context's own ring may be delegated to that context's lock stripe. Its receives then wait
+// beside it and meet its messages there, so that the callers of different stripes can run side by
+// side. That only ever succeeds: before anything else that concerns them, the ring is recalled, and
+// the matcher gets the receives in their order.
+//
 // The agent has set twice the rings' capacity aside in this endpoint's budgets. One half is for
 // what lies in the rings, and the other for what the matcher has kept from them and the agent may
 // not know of. Past that, no room is given back, and so the senders go through the agent.
@@ -26,6 +31,8 @@ class PairReceiver {
   /// How long a message may lie in a polled ring while the application makes no call.
   static constexpr Duration tick_interval = 8ms;
   static constexpr int idle_ticks_until_dormant = 4;
+  static constexpr std::size_t stripe_count = 16;
+  static std::size_t stripe_of(Context context) { return context.value % stripe_count; }
 
   PairReceiver(PairHost& host, Matcher& matcher, wire::MatcherStatus& status, PolledWords& words,
                PairSender& sender, RingTransfers& transfers)
@@ -61,8 +68,8 @@ class PairReceiver {
     check_dormant();
     return poll();
   }
-  /// Reads that source's ring, if it has one.
-  bool poll(wire::PeerId source);
+  /// Reads the rings in which that source may have sent in that context.
+  bool poll(wire::PeerId source, Context context);
   /// For a thread that is about to sleep: has the next message of each ring bring a notice. False
   /// if one has come already, and the thread must look again instead.
   [[nodiscard]] bool try_to_arm();
@@ -76,10 +83,31 @@ class PairReceiver {
   void decline(const wire::PairNotice& pull);
   /// The agent may refuse messages in these private contexts, so it is to get them from now on.
   void doubt(Context first, Context last);
-  /// Gives the matcher what the ring still holds. Does nothing if there is no ring.
+  /// Gives the matcher what that source's rings still hold.
   bool seal(wire::PeerId source);
   /// The same for all rings, and for any that is opened later.
   bool seal_all();
+
+  [[nodiscard]] bool has_had_ring_of_context() const { return has_had_ring_of_context_; }
+  /// Delegates the receive's ring, if it has one of its own and the matcher has nothing for it.
+  void delegate_for(const wire::ReceiveCommand& receive);
+  void recall_rivals_of(const wire::ReceiveCommand& receive);
+  void recall_stripe(std::size_t stripe) {
+    while (!delegated_[stripe].empty()) recall(*delegated_[stripe].back());
+  }
+  void recall_all() {
+    for (std::size_t stripe = 0; delegated_count_ > 0; ++stripe) recall_stripe(stripe);
+  }
+  // These two change nothing outside their stripe.
+  /// For a short receive that names its source. False if the matcher has to get it.
+  bool keep(const wire::ReceiveCommand& receive);
+  /// Copies a payload and completes its receive.
+  using Deliver = absl::FunctionRef<bool(const wire::CompletionReport&, ByteView)>;
+  /// False if the stripe has to be recalled.
+  bool match(std::size_t stripe, Deliver deliver) {
+    return std::ranges::all_of(delegated_[stripe],
+                               [&](Ring* ring) { return match(*ring, deliver); });
+  }
 
   // The messages of direct connections are not charged either, so they share this account.
   void set_direct_allowance(std::uint64_t bytes) { direct_allowance_ = bytes; }
@@ -93,10 +121,14 @@ class PairReceiver {
   bool take_own(const wire::SendCommand& command, ByteView payload);
 
  private:
+  /// They are searched one by one. The matcher gets them all with the next.
+  static constexpr std::size_t most_receives_in_ring = 256;
+
   struct Ring {
     static constexpr std::size_t dormant = SIZE_MAX;
 
     wire::PeerId source;
+    wire::RingName name;
     Incarnation incarnation;
     std::uint64_t serial = 0;
     std::unique_ptr<PairMemory> memory;
@@ -105,6 +137,12 @@ class PairReceiver {
     int idle_ticks = 0;
     Stamp dormant_since;
     bool is_closing = false;
+    bool has_had_offer = false;  ///< Its next would go unseen while the ring is delegated.
+    bool is_delegated = false;
+    reserve::Vector<wire::ReceiveCommand> receives;
+    std::uint64_t uncounted_messages = 0;
+    std::uint64_t uncounted_bytes = 0;
+    std::array<std::byte, cache_line_bytes> padding{};  ///< Another thread may write the next one.
   };
 
   /// By how much one of the matcher's counts of returned credit is below the highest value that it
@@ -121,7 +159,13 @@ class PairReceiver {
     std::uint64_t highest_ = 0;
   };
 
-  Ring* find(wire::PeerId source);
+  Ring* find(wire::PeerId source, wire::RingName name = {});
+  bool poll(Ring* ring);
+  Ring* find_delegated(const wire::ReceiveCommand& receive);
+  static bool match(Ring& ring, Deliver deliver);
+  void recall(Ring& ring);
+  /// Returns whether its stripe has matched a message since the last call.
+  bool count_matches(Ring& ring);
   bool close_for(const wire::PairNotice& notice);
   void open(const wire::PairNotice& notice);
   bool read(Ring& ring, std::size_t most = SIZE_MAX);
@@ -139,7 +183,7 @@ class PairReceiver {
   bool drain_and_remove(Ring& ring);
   bool close(Ring& ring);
   bool close_largest_idle(std::uint32_t spared_capacity);
-  void report_closed(wire::PeerId source, std::uint64_t serial);
+  void report_closed(wire::PeerId source, wire::RingName name, std::uint64_t serial);
 
   PairHost& host_;
   Matcher& matcher_;
@@ -148,7 +192,9 @@ class PairReceiver {
   PairSender& sender_;
   RingTransfers& transfers_;
   ShortReads reads_{host_, words_};
-  reserve::Map<wire::PeerId, Ring> rings_;
+  reserve::Map<std::pair<wire::PeerId, wire::RingName>, Ring> rings_;
+  std::array<reserve::Vector<Ring*>, stripe_count> delegated_;
+  std::size_t delegated_count_ = 0;
   reserve::Vector<Ring*> polled_;
   std::uint64_t capacity_ = 0;  ///< Of all rings.
   std::uint64_t direct_allowance_ = 0;
@@ -161,6 +207,7 @@ class PairReceiver {
   Stamp latest_;
   bool is_ticking_ = false;
   bool is_closed_ = false;
+  bool has_had_ring_of_context_ = false;
 };
 
 }  // namespace orrery::core

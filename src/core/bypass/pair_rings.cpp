@@ -43,10 +43,13 @@ bool PairRings::apply(const wire::PairNotice& notice) {
 }
 
 inline bool PairRings::read_rings_before(ByteView notice) {
-  switch (static_cast<wire::ReportKind>(notice.front())) {
+  const auto kind = static_cast<wire::ReportKind>(notice.front());
+  if (kind != wire::ReportKind::arrival) receiver_.recall_all();
+  switch (kind) {
     case wire::ReportKind::arrival: {
-      const wire::PeerId source = peek<wire::Arrival>(notice).ticket.source;
-      return !sender_.is_neighbour(source) || receiver_.poll(source);
+      const auto arrival = peek<wire::Arrival>(notice);
+      return !sender_.is_neighbour(arrival.ticket.source) ||
+             receiver_.poll(arrival.ticket.source, arrival.context);
     }
     case wire::ReportKind::closed: {
       const Context context = peek<wire::ClosedNotice>(notice).context;
@@ -77,7 +80,7 @@ void PairRings::note_command(ByteView command) {
   const auto kind = static_cast<wire::CommandKind>(command.front());
   if (kind != wire::CommandKind::pair) words_.note_business_with_agent();
   switch (kind) {
-    case wire::CommandKind::send: return sender_.note_send(peek<wire::SendCommand>(command).peer);
+    case wire::CommandKind::send: return sender_.note_send(peek<wire::SendCommand>(command));
     case wire::CommandKind::close_contexts: {
       const auto closed = peek<wire::CloseContextsCommand>(command);
       return receiver_.doubt(closed.first, closed.last);

@@ -50,7 +50,7 @@ class PairRings {
   void note_command(ByteView command);
   /// For `MatcherHost::seal`.
   void seal(wire::PeerId peer) {
-    sender_.drop_ring(peer);
+    sender_.drop_rings(peer);
     receiver_.seal(peer);
   }
 
@@ -58,12 +58,14 @@ class PairRings {
   /// come must see those that lie in the rings.
   template <typename Command>
   void execute(const Command& command) {
+    if constexpr (!std::is_same_v<Command, wire::ReceiveCommand>) receiver_.recall_all();
     if constexpr (std::is_same_v<Command, wire::CancelCommand> ||
                   std::is_same_v<Command, wire::AcknowledgeCommand> ||
                   std::is_same_v<Command, wire::LeaveCommand>) {
       reads().repeat_all();
     }
     if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) {
+      if (receiver_.has_had_ring_of_context()) receiver_.recall_rivals_of(command);
       if (command.waits == 0) receiver_.poll_all();
     } else if constexpr (std::is_same_v<Command, wire::StopReceivingCommand> ||
                          std::is_same_v<Command, wire::LeaveCommand>) {

@@ -22,8 +22,27 @@ constexpr std::size_t longest_chunk = 32 * kibibyte;
 
 }  // namespace
 
-void PairSender::give_up(wire::PeerId peer, Route route) {
-  Pair& pair = *find(peer);
+PairSender::Pair& PairSender::choose_for(const wire::SendCommand& command) {
+  // Past this, the contexts that have no ring are forgotten.
+  constexpr std::size_t most_of_contexts = 4096;
+  Pair& common = pair_with(command.peer);
+  const wire::RingName name = wire::ring_of(command.context);
+  if (name == wire::common_ring) return common;
+  Pair* own = find(command.peer, name);
+  if (own == nullptr) {
+    const auto is_idle = [](const auto& each) {
+      return !each.second->writer && !each.second->has_asked;
+    };
+    if (of_contexts_.size() >= most_of_contexts) absl::erase_if(of_contexts_, is_idle);
+    auto made = reserve::make_unique<Pair>(Pair{command.peer, name, messages_before_ring_});
+    own = (of_contexts_[{command.peer.packed(), name.value}] = std::move(made)).get();
+  }
+  if (!own->writer) want(*own, 0);
+  return own->writer || own->has_asked ? *own : common;
+}
+
+void PairSender::give_up(const wire::SendCommand& command, Route route) {
+  Pair& pair = *in_use(command);
   if (route == Route::behind) {
     pair.bypassed_bytes = 0;
     pair.bytes_before_waiting = std::min(2 * pair.bytes_before_waiting, most_bytes_before_waiting);
@@ -34,8 +53,8 @@ void PairSender::give_up(wire::PeerId peer, Route route) {
 
 /// A receiver that sends too begins to read once it has filled its own ring. One that has let this
 /// ring overflow, and has made no room since, is away.
-Duration PairSender::patience(wire::PeerId peer, Route route) const {
-  const Pair& pair = *find(peer);
+Duration PairSender::patience(const wire::SendCommand& command, Route route) const {
+  const Pair& pair = *in_use(command);
   if (route == Route::behind) return cost_of_agent + time_to_copy(pair.bypassed_bytes);
   return pair.has_overflowed ? Duration{}
                              : cost_of_agent + time_to_copy(pair.writer->ring().capacity());
@@ -60,7 +79,7 @@ PairSender::Route PairSender::bypass(Pair& pair, std::size_t length) {
 PairSender::Prospect PairSender::prospect_of_offer(const wire::SendCommand& command) {
   if (command.protocol != Protocol::automatic || command.buffer.length > longest_offer)
     return Prospect::none;
-  Pair& pair = pair_with(command.peer);
+  Pair& pair = has_own_ring(command) ? *in_use(command) : pair_with(command.peer);
   if (suits(command, command.buffer.length) &&
       (!pair.writer || command.buffer.length <= pair.writer->ring().payload_limit())) {
     return Prospect::none;
@@ -77,19 +96,14 @@ PairSender::Prospect PairSender::prospect_of_offer(const wire::SendCommand& comm
   return Prospect::none;
 }
 
-bool PairSender::takes_offer(Pair& pair, Context context, std::size_t length) {
-  return pair.writer && !pair.has_offer && length <= pair.writer->ring().payload_limit() &&
-         is_open(pair, context) && pair.writer->has_room(length);
-}
-
 void PairSender::end_offer(const PairOffer& offer) {
-  if (Pair* pair = find(offer.peer); pair != nullptr && pair->memory == offer.memory)
+  if (Pair* pair = named(offer.peer, offer.ring); pair != nullptr && pair->memory == offer.memory)
     pair->has_offer = false;
 }
 
 /// One setback costs nothing more. Each further one doubles the number of sends until the next try.
-void PairSender::note_outcome(wire::PeerId peer, bool was_accepted) {
-  Pair* pair = find(peer);
+void PairSender::note_outcome(const wire::SendCommand& command, bool was_accepted) {
+  Pair* pair = in_use(command);
   if (pair == nullptr) return;
   pair->vain_offers = was_accepted ? 0 : std::min(pair->vain_offers + 1, most_vain_offers);
   pair->until_offering = (1U << pair->vain_offers) / 4;
@@ -123,8 +137,7 @@ bool PairSender::write_aside(wire::PeerId peer, const wire::PairEnvelope& envelo
     return false;
   }
   const auto outcome = pair->writer->fill(envelope, length, read);
-  return outcome == wire::PairWriter::Outcome::published ||
-         follow_up(*pair, outcome) == Route::ring;
+  return outcome == Outcome::published || follow_up(*pair, outcome) == Route::ring;
 }
 
 bool PairSender::write_aside(wire::PeerId peer, const wire::PairEnvelope& envelope,
@@ -165,8 +178,9 @@ void PairSender::answer(wire::PeerId reader, Tag serial, wire::Extent bytes) {
     want(pair, wire::PairRing::payloads_in_a_ring * bytes.length, usual_messages_before_ring);
 }
 
-void PairSender::wake(wire::PeerId peer) {
-  host_.submit(bytes_of(wire::PairCommand{.request = wire::PairRequest::wake, .peer = peer}));
+void PairSender::wake(wire::PeerId peer, wire::RingName name) {
+  host_.submit(
+      bytes_of(wire::PairCommand{.request = wire::PairRequest::wake, .peer = peer, .ring = name}));
 }
 
 bool PairSender::shares_pool_with(wire::PeerId peer) {
@@ -177,26 +191,33 @@ bool PairSender::shares_pool_with(wire::PeerId peer) {
 }
 
 void PairSender::apply(const wire::PairNotice& notice) {
-  Pair* pair = find(notice.peer);
+  Pair* pair = named(notice.peer, notice.ring);
   if (pair == nullptr) return;
-  if (notice.event != wire::PairEvent::refused) drop_ring(notice.peer);
+  if (notice.event != wire::PairEvent::refused) drop_ring(*pair);
   if (notice.event != wire::PairEvent::closed) pair->has_asked = false;
   if (notice.event == wire::PairEvent::granted) {
     pair->incarnation = notice.incarnation;
     pair->memory = host_.map_ring(notice);
     if (pair->memory) pair->writer.emplace(wire::PairRing(pair->memory->start(), notice.capacity));
+    // Its earlier ring may be unread, so the context must not go back to the common one as it is.
+    if (!pair->memory && notice.ring != wire::common_ring) drop_rings(notice.peer);
   }
   const bool has_succeeded = notice.event == wire::PairEvent::granted && pair->memory;
   if (!has_succeeded) pair->refusals = std::min(pair->refusals + 1, most_doublings);
   pair->until_asking = messages_before_ring_ << (has_succeeded ? 0 : pair->refusals);
 }
 
-void PairSender::drop_ring(wire::PeerId peer) {
-  Pair* pair = find(peer);
-  if (pair == nullptr) return;
-  pair->writer.reset();
-  pair->memory.reset();
-  pair->has_offer = pair->has_overflowed = false;
+void PairSender::drop_rings(wire::PeerId peer) {
+  if (Pair* common = find(peer)) drop_ring(*common);
+  for (const auto& [key, pair] : of_contexts_) {
+    if (pair->peer == peer) drop_ring(*pair);
+  }
+}
+
+void PairSender::drop_ring(Pair& pair) {
+  pair.writer.reset();
+  pair.memory.reset();
+  pair.has_offer = pair.has_overflowed = false;
 }
 
 PairSender::Pair& PairSender::add(wire::PeerId peer) {
@@ -215,13 +236,14 @@ void PairSender::want(Pair& pair, std::uint64_t capacity, std::uint32_t weight) 
   host_.submit(bytes_of(wire::PairCommand{.request = wire::PairRequest::ring,
                                           .peer = pair.peer,
                                           .number = pair.sends_through_agent,
-                                          .bytes = capacity}));
+                                          .bytes = capacity,
+                                          .ring = pair.name}));
 }
 
-PairSender::Route PairSender::follow_up(Pair& pair, wire::PairWriter::Outcome outcome) {
-  if (outcome == wire::PairWriter::Outcome::sealed) drop_ring(pair.peer);
-  if (outcome != wire::PairWriter::Outcome::must_wake) return Route::agent;
-  wake(pair.peer);
+PairSender::Route PairSender::follow_up(Pair& pair, Outcome outcome) {
+  if (outcome == Outcome::sealed) drop_ring(pair);
+  if (outcome != Outcome::must_wake) return Route::agent;
+  wake(pair.peer, pair.name);
   return Route::ring;
 }
 

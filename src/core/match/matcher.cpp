@@ -49,23 +49,33 @@ void Matcher::execute(const wire::ReceiveCommand& command) {
   if (defers() || !(start_usual(command) || start(command, std::nullopt))) defer(command);
 }
 
+inline ContextQueues* Matcher::usual_queues_of(const wire::ReceiveCommand& command) {
+  if (command.waits == 0 || command.source == wire::any_peer || !arrivals_.is_receiving() ||
+      searcher_.is_searching() || contexts_.closure(command.context)) {
+    return nullptr;
+  }
+  ContextQueues& queues = contexts_[command.context];
+  if (queues.stall || !queues.unexpected.empty()) return nullptr;
+  const Peer& source = peers_[command.source];
+  const bool is_sound = source.is_watched && source.standing.obstacle == Cause::none &&
+                        source.standing.is_done_sending == 0;
+  return is_sound ? &queues : nullptr;
+}
+
 /// Most receives name a source in good standing, and come before their messages. This does for
 /// those what `start` would, at half the cost, and nothing for any other.
 [[gnu::flatten]] bool Matcher::start_usual(const wire::ReceiveCommand& command) {
-  if (command.waits == 0 || command.source == wire::any_peer || !arrivals_.is_receiving() ||
-      searcher_.is_searching() || contexts_.closure(command.context)) {
-    return false;
-  }
-  ContextQueues& queues = contexts_[command.context];
-  if (queues.stall || !queues.unexpected.empty()) return false;
-  const Peer& source = peers_[command.source];
-  if (!source.is_watched || source.standing.obstacle != Cause::none ||
-      source.standing.is_done_sending != 0) {
-    return false;
-  }
-  queues.unexpected.note_search({command.ignore, false});
-  receives_.push(queues, as_posted(command, receives_.take_order()));
+  ContextQueues* queues = usual_queues_of(command);
+  if (queues == nullptr) return false;
+  queues->unexpected.note_search({command.ignore, false});
+  receives_.push(*queues, as_posted(command, receives_.take_order()));
   return true;
+}
+
+bool Matcher::has_nothing_for(const wire::ReceiveCommand& command) {
+  const ContextQueues* queues = defers() ? nullptr : usual_queues_of(command);
+  return queues != nullptr && queues->size() == 0 && !queues->unexpected.has_gaps() &&
+         !peers_.is_quarantined(command.source);
 }
 
 void Matcher::execute(const wire::ReceiveClaimedCommand& command) {

@@ -83,6 +83,8 @@ class Matcher {
   void resume_notices() { deliveries_.set_has_notices(true); }
   /// Whether a message is here that the receive accepts.
   bool has_message_for(const wire::ReceiveCommand& command);
+  /// Whether the receive would simply wait, and no receive or message is in its context.
+  bool has_nothing_for(const wire::ReceiveCommand& command);
   /// False once an unfinished receive has been offered all that was held back at its post, in vain.
   bool has_yet_to_hear_for(wire::RequestId receive);
   [[nodiscard]] bool is_receiving() const { return arrivals_.is_receiving(); }
@@ -123,6 +125,8 @@ class Matcher {
   /// `miss` is what a probe that finds nothing fails with, if the agent has said so. False, with
   /// nothing done, if the agent has to be asked.
   bool start(const wire::ReceiveCommand& command, std::optional<Cause> miss);
+  /// Null unless the receive has only to wait there.
+  ContextQueues* usual_queues_of(const wire::ReceiveCommand& command);
   bool start_usual(const wire::ReceiveCommand& command);
   void start(const wire::ReceiveClaimedCommand& command) { claims_.receive(command); }
   void start(const wire::CancelCommand& command);

@@ -13,9 +13,12 @@ namespace {
 constexpr int generation_shift = wire::mpi_communicator_shift + 16;
 constexpr std::uint64_t any_generation = ~std::uint64_t{0} << generation_shift;
 
-Context context_for(std::span<const Rank> members, std::uint32_t number) {
-  const std::uint64_t hash = hash_of(members, number / numbers_per_context);
-  return {wire::first_mpi_context + static_cast<std::uint32_t>(hash % wire::mpi_context_count)};
+/// Communicators that are made in a row take turns in so many, and their threads so share no lock.
+constexpr std::uint32_t contexts_in_a_block = 16;
+
+Context first_context_for(std::span<const Rank> members, std::uint32_t number) {
+  const auto hash = static_cast<std::uint32_t>(hash_of(members, number / numbers_per_context));
+  return {wire::first_mpi_context + hash % wire::mpi_context_count - hash % contexts_in_a_block};
 }
 
 void discard(Claim claim, Peers& peers, const auto& in_world) {
@@ -89,7 +92,7 @@ std::uint64_t hash_of(std::span<const Rank> ranks, std::uint64_t seed) {
 
 Tenancy tenancy_of(MPI_Comm comm, std::uint32_t number) {
   const std::vector<Rank> members = members_of(comm);
-  return {context_for(members, number), hash_of(members, 0)};
+  return {first_context_for(members, number), hash_of(members, 0)};
 }
 
 Context next_collective_context(MPI_Comm comm, std::uint32_t number,
@@ -111,10 +114,10 @@ std::unique_ptr<Communicator> Communicator::create(MPI_Comm comm, const Peers& p
   made->generation_ = generations.next(hash_of(made->members_, made->number_));
   made->identity_ = hash_of(made->members_, std::uint64_t{made->generation_} << 32 | made->number_);
 
-  made->group_ =
-      share_group(context_for(made->members_, made->number_), made->named_, peers, groups);
+  made->tenancy_ = {first_context_for(made->members_, made->number_), hash_of(made->members_, 0)};
+  const Context context{made->tenancy_.first.value + made->number_ % contexts_in_a_block};
+  made->group_ = share_group(context, made->named_, peers, groups);
   if (made->group_ == nullptr) return nullptr;
-  made->tenancy_ = {made->group_->context(), hash_of(made->members_, 0)};
   auto group = made->group_->with_context(for_collectives);
   if (!group) return nullptr;
   made->group_for_collectives_ = std::move(*group);

@@ -56,11 +56,11 @@ struct Mailbox {
   auto operator<=>(const Mailbox&) const = default;
 };
 
-/// So many numbers in a row give a set of members the same context for its messages.
+/// So many numbers in a row give a set of members the same block of contexts for its messages.
 inline constexpr std::uint32_t numbers_per_context = 4096;
 
-/// That context, and a hash of the members. If two sets shared one, a wildcard in either would fail
-/// for a loss in the other.
+/// The first of those, and a hash of the members. If two sets shared one, a wildcard in either
+/// would fail for a loss in the other.
 using Tenancy = std::pair<Context, std::uint64_t>;
 Tenancy tenancy_of(MPI_Comm comm, std::uint32_t number);
 /// What a new communicator would get with that number.

@@ -169,10 +169,10 @@ RequestState& GroupState::ask_for_last_word(Context context, Rank leaver) {
   const Intent intent = intent_in(context, Operation::receive, from);
   if (refusal) return Handles::request(session_->refuse(intent, refusal));
   return Handles::request(
-      session_->post(intent, wire::ReceiveCommand{.context = context,
-                                                  .tag = filter.tag,
-                                                  .ignore = filter.ignore,
-                                                  .buffer = extent_of(buffer)}));
+      session_->receive(intent, wire::ReceiveCommand{.context = context,
+                                                     .tag = filter.tag,
+                                                     .ignore = filter.ignore,
+                                                     .buffer = extent_of(buffer)}));
 }
 
 }  // namespace orrery::rank

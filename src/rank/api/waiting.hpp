@@ -35,9 +35,10 @@ Result<std::size_t> wait_for_any(std::span<Handle> handles, StateOf state_of,
   for (std::size_t index = 0; index < handles.size(); ++index) {
     const RequestState* state = state_of(handles[index]);
     if (state == nullptr) continue;
-    if (state->finished()) return index;
     if (session != nullptr && session != state->session) one_session = false;
     session = state->session;
+    session->recall_from_stripe(*state);
+    if (state->finished()) return index;
   }
   if (session == nullptr) {
     return error(Operation::wait, Cause::bad_argument, "every request is empty");

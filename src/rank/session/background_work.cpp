@@ -76,7 +76,8 @@ Duration BackgroundWork::tend_pair_rings(bool serves_tasks) {
   const Instant now = Clock::now();
   if (now >= next_pair_tick_) {
     next_pair_tick_ = ProgressThread::next_tick(now);
-    if (!receiver.tick(now)) return 1h;
+    reports_.call(&core::PairReceiver::tick, now);
+    if (reports_.pairs() == nullptr || !receiver.is_ticking()) return 1h;
   }
   const bool may_sleep = !serves_tasks || reports_.is_starved() || receiver.try_to_arm();
   return may_sleep ? next_pair_tick_ - now : Duration{};

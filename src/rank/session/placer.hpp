@@ -22,6 +22,8 @@ class ReportSink {
   virtual void take_peer_report(const wire::PeerReport& report) = 0;
   /// The report may be held back for a while, and `take_peer_report` follows.
   virtual void foresee(const wire::PeerReport& report) = 0;
+  /// As the PairHost's.
+  virtual void note_recalled(wire::RequestId /*request*/) {}
   /// As `MatcherHost::prefetch`. The address is 0 if nothing is going to be copied.
   virtual void prefetch(wire::RequestId /*request*/, std::uint64_t /*address*/) {}
 

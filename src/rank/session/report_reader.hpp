@@ -245,6 +245,10 @@ class ReportReader final : core::MatcherHost, core::PairHost, core::DirectHost, 
     found_memory_for([&] { memory = pair_mappings_.map(socket_, notice); });
     return memory;
   }
+  void note_recalled(const wire::ReceiveCommand& receive) override {
+    sink_.note_recalled(receive.request);
+    status_.note_posted(receive);
+  }
   void start_ticking() override { lock_.call_progress_thread(); }
   bool is_resident(wire::Extent buffer) override { return placer_.is_resident(buffer); }
   bool read_buffer(std::uint64_t address, ByteSpan into) override;

@@ -25,6 +25,7 @@ enum class Owner : std::uint8_t {
 /// Changes under the session's lock. Once it is finished, its handle reads the outcome without.
 struct alignas(cache_line_bytes) RequestState {
   static constexpr wire::RequestId never_posted{~std::uint32_t{0}};
+  static constexpr std::uint8_t no_stripe = UINT8_MAX;
 
   [[nodiscard]] bool finished() const { return !pending.load(std::memory_order_acquire); }
   [[nodiscard]] Error error() const;
@@ -42,8 +43,10 @@ struct alignas(cache_line_bytes) RequestState {
   bool announced = false;  ///< `mark` is a cookie, to be listed when the request has finished.
   bool listed = false;
   Rank peer;                                    ///< As posted.
-  [[no_unique_address]] Completion completion;  ///< The next member fits into its padding.
-  wire::PeerId charged;  ///< The peer whose share of the budget holds `copy`.
+  [[no_unique_address]] Completion completion;  ///< The next three fit into its padding.
+  std::uint8_t stripe = no_stripe;  ///< The one that gets it for its next post, once it is dropped.
+  std::atomic<bool> waits_in_stripe = false;  ///< Until it is recalled, even if it has finished.
+  wire::PeerId charged;                       ///< The peer whose share of the budget holds `copy`.
 
   Members* members = nullptr;  ///< Held while a wildcard needs them to name its source.
   const char* detail = "";

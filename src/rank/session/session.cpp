@@ -114,6 +114,7 @@ void Session::disown() {
   if (inherited()) return;
   Lock held(lock_);
   disowned_ = true;
+  for (Spares& spares : spares_) handle_count_ -= std::exchange(spares, {}).count;
   unlock_or_destroy(std::move(held));
 }
 

@@ -47,6 +47,13 @@ inline wire::Extent extent_of(ByteView bytes) {
   return {reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size()};
 }
 
+/// Whether a thread's last send and receive have gone by a stripe, so that it tries that first.
+struct StripeHints {
+  bool sends = false;
+  bool receives = false;
+};
+[[gnu::tls_model("initial-exec")]] inline constinit thread_local StripeHints stripe_hints;
+
 class Session final : ReportSink, TaskSink {
  public:
   using Lock = std::unique_lock<SessionLock>;
@@ -114,6 +121,11 @@ class Session final : ReportSink, TaskSink {
   void notify(Epoch epoch, const Command& command) {
     const Lock held = lock_with_room(sizeof(Command));
     if (phase() == Phase::attached && epoch == this->epoch()) write(command);
+  }
+  /// For one of the application's own.
+  RequestState& receive(const Intent& intent, wire::ReceiveCommand command) {
+    RequestState* request = stripe_hints.receives ? receive_in_stripe(intent, command) : nullptr;
+    return request != nullptr ? *request : post(intent, command);
   }
   RequestState& refuse(const Intent& intent, Refusal refusal);
   /// Whether the agent keeps as many envelopes of dropped sends as there can be requests.
@@ -189,8 +201,11 @@ class Session final : ReportSink, TaskSink {
   /// Under the lock.
   void wake_sleepers() { progress_.wake_sleepers(); }
   bool wait(RequestState& request, const Deadline& deadline = Deadline(forever)) {
-    return wait_until([&] { return request.finished(); }, deadline);
+    return (request.waits_in_stripe && wait_in_stripe(request, deadline)) ||
+           wait_until([&] { return request.finished(); }, deadline);
   }
+  /// Must come before any other way of waiting for it.
+  void recall_from_stripe(const RequestState& request);
   /// Whether a wait that has timed out should go on, as the receive's message has been seen held
   /// back at the cap on envelopes, and may still be on its way.
   bool awaits_sighted(RequestState& request);
@@ -363,6 +378,27 @@ class Session final : ReportSink, TaskSink {
   /// For a send that has succeeded within its post.
   RequestState& begin_finished(const Intent& intent);
 
+  // Stripes (session_stripes.cpp). A null or a false leaves the work to the usual way.
+
+  /// Under the lock, for a send that a ring has taken. Returns the stripe for its request.
+  std::uint8_t note_sender(const wire::SendCommand& command);
+  /// Under the lock, for a receive that has its request.
+  bool keep_in_stripe(RequestState& request, const wire::ReceiveCommand& command);
+  [[nodiscard]] bool suits_stripe(const Intent& intent) const;
+  [[nodiscard]] bool suits_stripe(const wire::ReceiveCommand& command) const;
+  RequestState& begin_in_stripe(std::size_t stripe, const Intent& intent);
+  // These are called without the lock.
+  /// `request` is null for a buffer-only send.
+  bool send_in_stripe(const Intent& intent, wire::SendCommand& command, ByteView data,
+                      RequestState** request);
+  RequestState* receive_in_stripe(const Intent& intent, wire::ReceiveCommand& command);
+  bool wait_in_stripe(RequestState& request, const Deadline& deadline);
+  bool match_in_stripe(std::size_t stripe);
+  bool give_back_to_stripe(RequestState& request);
+  void note_recalled(wire::RequestId request) override {
+    requests_[request].waits_in_stripe = false;
+  }
+
   // Offers (session_offers.cpp). These may put the lock down too.
 
   /// The receiver's incarnation if it has accepted. Otherwise nothing has happened.
@@ -402,7 +438,7 @@ class Session final : ReportSink, TaskSink {
   std::atomic<Epoch> epoch_;
   ChannelView channel_;
 
-  alignas(cache_line_bytes) SessionLock lock_{channel_->progress_wanted};
+  SessionLock lock_{channel_->progress_wanted};
   CommandWriter commands_{*channel_, channel_.command_flag(), attachment_.doorbell};
   RequestTable requests_;
   std::size_t handle_count_ = 0;
@@ -410,6 +446,15 @@ class Session final : ReportSink, TaskSink {
   std::atomic<std::size_t> awaited_by_leave_ = 0;
   DetachedSteps steps_;
   bool disowned_ = false;
+  const StripeHints* last_sender_ = nullptr;  ///< It stands for a thread.
+  Context last_senders_context_;
+  std::uint32_t changes_of_sender_ = 0;
+  /// The finished requests that each stripe has kept for its next posts. They count as handles.
+  struct alignas(2 * cache_line_bytes) Spares {
+    RequestState* first = nullptr;
+    std::size_t count = 0;
+  };
+  std::array<Spares, core::PairReceiver::stripe_count> spares_;
 
   // What waiting threads poll, apart from what every post writes.
   alignas(cache_line_bytes) std::atomic<std::uint64_t> disturbances_ = 0;

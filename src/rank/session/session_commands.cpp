@@ -112,6 +112,7 @@ RequestState& Session::receive_claimed(const RequestState& claim, ByteSpan buffe
 }
 
 [[gnu::flatten]] void Session::drop(RequestState& request) {
+  if (request.stripe != RequestState::no_stripe && give_back_to_stripe(request)) return;
   if (!request.finished() || request.owner == Owner::task) [[unlikely]] {
     bring_to_end(request);
   }

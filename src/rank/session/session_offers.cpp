@@ -61,7 +61,7 @@ std::optional<Incarnation> Session::offer(Lock& held, const Intent& intent,
     accepted = offer_from_pool(held, intent, command, data);
   }
   if (reports_.pairs() != nullptr)
-    reports_.pairs()->sender().note_outcome(command.peer, accepted.has_value());
+    reports_.pairs()->sender().note_outcome(command, accepted.has_value());
   return accepted ? std::optional{accepted->incarnation} : std::nullopt;
 }
 

@@ -28,6 +28,8 @@ inline RequestState& Session::begin(const Intent& intent) {
   request.operation = intent.operation;
   request.claims = intent.claims;
   request.announced = false;
+  request.stripe = RequestState::no_stripe;
+  request.waits_in_stripe.store(false, std::memory_order_relaxed);
   request.peer = intent.peer;
   request.detail = "";
   tasks_.note_posted(request.id);
@@ -99,6 +101,10 @@ inline RequestState& Session::submit(const Intent& intent, Command& command, Byt
                           reports_.ask_owner(command, progress_.take_end_of_burst());
     is_asked ? progress_.watch_transfers(Clock::now()) : write(command);
   } else if constexpr (is_receive<Command>) {
+    if (reports_.pairs() != nullptr && reports_.pairs()->receiver().has_had_ring_of_context() &&
+        keep_in_stripe(request, command)) {
+      return request;
+    }
     if (!sightings_.empty()) sightings_.note_posted(command);
     being_posted_ = &request;
     reports_.execute(command);
@@ -107,6 +113,9 @@ inline RequestState& Session::submit(const Intent& intent, Command& command, Byt
     if (command.waits == 0) progress_.delegate_due_tasks();
     if (!request.finished() && command.waits != 0) reports_.status().note_posted(command);
   } else {
+    // The count of messages is to include those of the stripes.
+    if constexpr (std::is_same_v<Command, wire::StatisticsCommand>)
+      reports_.call(&core::PairReceiver::recall_all);
     write(command);
   }
   return request;

@@ -13,7 +13,7 @@ constexpr const char* black_hole_detail =
 void Session::check_idle_rings() {
   await_backlog();
   const Lock held(lock_);
-  if (reports_.pairs() != nullptr) reports_.pairs()->receiver().check_dormant();
+  reports_.call(&core::PairReceiver::check_dormant);
 }
 
 bool Session::try_to_tend() {

@@ -79,16 +79,31 @@ inline bool Session::put_into_ring(Lock& held, const Intent& intent, wire::SendC
     const Route route = try_ring(intent, command, data);
     if (route == Route::ring || route == Route::agent) return route == Route::ring;
     core::PairSender& sender = reports_.pairs()->sender();
-    if (!patience) patience.emplace(sender.patience(command.peer, route), waits_.layout());
+    if (!patience) patience.emplace(sender.patience(command, route), waits_.layout());
     if (route == Route::behind) commands_.wake_agent(ipc::AgentState::batching);
     const bool has_time = route == Route::behind || !test_policy.overlaps();
     if (!patience->lasts(has_time && sender.is_attentive(command.peer))) {
-      found_memory_for([&] { sender.give_up(command.peer, route); });
+      found_memory_for([&] { sender.give_up(command, route); });
       return false;
     }
     // The receiver may itself be waiting for room in its ring to this endpoint.
     progress_.drain();
   }
+}
+
+/// Threads that take turns in different contexts have those separated.
+inline std::uint8_t Session::note_sender(const wire::SendCommand& command) {
+  constexpr std::uint32_t changes_before_separating = 8;
+  if (command.context.value >= wire::private_contexts) return RequestState::no_stripe;
+  core::PairSender& sender = reports_.pairs()->sender();
+  if (std::exchange(last_sender_, &stripe_hints) != &stripe_hints &&
+      std::exchange(last_senders_context_, command.context) != command.context &&
+      ++changes_of_sender_ >= changes_before_separating) {
+    sender.separate_contexts();
+  }
+  if (!sender.has_own_ring(command)) return RequestState::no_stripe;
+  stripe_hints.sends = true;
+  return core::PairReceiver::stripe_of(command.context);
 }
 
 template <Plain Command>
@@ -117,6 +132,9 @@ inline RequestState& Session::begin_finished(const Intent& intent) {
 
 RequestState& Session::send(const Intent& intent, wire::SendCommand& command, ByteView data) {
   if (is_short(data) && !is_usable(data, Use::read)) return refuse(intent, unreadable_data);
+  if (RequestState* sent = nullptr;
+      stripe_hints.sends && send_in_stripe(intent, command, data, &sent))
+    return *sent;
   // A neighbour that waits for this thread must not take its copies for compute.
   if (!is_short(data) && !test_policy.overlaps())
     channel_->note_test(Clock::now() +
@@ -125,8 +143,9 @@ RequestState& Session::send(const Intent& intent, wire::SendCommand& command, By
   if (put_into_ring(held, intent, command, data)) {
     ++handle_count_;
     RequestState& request = begin_finished(intent);
-    const Incarnation receiver = reports_.pairs()->sender().incarnation_of(command.peer);
+    const Incarnation receiver = reports_.pairs()->sender().incarnation_of(command);
     fill_in(request.completion, wire::success_of(command, receiver), intent.peer);
+    request.stripe = note_sender(command);
     return request;
   }
   if (const Prospect prospect = prospect_of_offer(intent, command); prospect != Prospect::none) {
@@ -168,8 +187,12 @@ Result<> Session::send_buffered(const Intent& intent, wire::SendCommand& command
   };
   // A bad buffer must not pass for one that is too long for the budget.
   if (!is_usable(data, Use::read)) return refused(unreadable_data);
+  if (stripe_hints.sends && send_in_stripe(intent, command, data, nullptr)) return {};
   Lock held(lock_);
-  if (put_into_ring(held, intent, command, data)) return {};
+  if (put_into_ring(held, intent, command, data)) {
+    note_sender(command);
+    return {};
+  }
   if (const Prospect prospect = prospect_of_offer(intent, command);
       prospect != Prospect::none && offer(held, intent, command, data, prospect)) {
     return {};

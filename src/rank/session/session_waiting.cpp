@@ -24,6 +24,7 @@ Result<> Session::flush(const Deadline& deadline, Timeout patience) {
 }
 
 void Session::announce(RequestState& request, std::uint64_t cookie) {
+  recall_from_stripe(request);
   const Lock held(lock_);
   request.mark = cookie;
   request.announced = true;

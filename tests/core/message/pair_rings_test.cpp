@@ -113,13 +113,13 @@ TEST_F(PairRings, ASenderThatNeverPausesIsToldToWaitForItsRing) {
   const auto send = [&] {
     return way.send({.peer = receiver.id()}, {}, [](std::byte*, ByteView) { return true; });
   };
-  way.note_send(receiver.id());
+  way.note_send({.peer = receiver.id()});
   std::vector<int> waits;
   for (int count = 0; count < 7000; ++count) {
     if (send() == Route::agent) continue;
     ASSERT_EQ(send(), Route::behind);
     waits.push_back(count);
-    way.give_up(receiver.id(), Route::behind);
+    way.give_up({.peer = receiver.id()}, Route::behind);
   }
   EXPECT_THAT(waits, testing::ElementsAre(64, 193, 450, 963, 1988, 4037));
 }

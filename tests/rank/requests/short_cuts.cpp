@@ -23,6 +23,7 @@ struct ShortCut {
   std::size_t count = 1;
   std::size_t length = kibibyte;
   bool is_to_itself = false;
+  bool has_threads = false;  ///< They have given each context a ring and a stripe of its own.
 };
 using Call = ShortCut::Call;
 
@@ -37,6 +38,8 @@ constexpr std::array short_cuts{
     ShortCut{"message to itself", Call::send, 4, kibibyte, true},
     ShortCut{"long message to itself", Call::send, 2, 600 * kibibyte, true},
     ShortCut{"synchronous message to itself", Call::send_synchronous, 1, 20 * kibibyte, true},
+    ShortCut{"burst in a stripe", Call::send, 20, kibibyte, false, true},
+    ShortCut{"burst to itself in a stripe", Call::send, 20, kibibyte, true, true},
     ShortCut{"long reads", Call::read, 8, 40 * kibibyte},
     ShortCut{"burst of reads", Call::read, 8},
 };
@@ -100,6 +103,18 @@ struct Row : ShortCut {
       end_round();
     }
   }
+  /// Two threads take turns in two further contexts.
+  void send_from_threads() const {
+    const auto talk = [&](std::uint32_t step) {
+      const Group apart = must(group.with_context({group.context().value + (step << 20)}));
+      must(apart.send_buffered(group.rank(), word_tag, {}));
+      must(apart.receive(group.rank(), word_tag, {}).wait());
+    };
+    for (int turn = 0; turn < 80; ++turn) {
+      talk(1);
+      std::jthread(talk, 2).join();
+    }
+  }
   /// The buffer of the subject's own requests.
   Buffer& lent() { return call == Call::read ? target : source; }
 
@@ -123,6 +138,7 @@ class EveryShortCut : public Conformance {
       Row& row = rows.emplace_back(Row{short_cut, std::move(endpoint), std::move(pair)});
       row.region = must(row.endpoint.expose(std::span{row.source}, Access::read));
       row.key = row.region.key();
+      if (row.has_threads) row.send_from_threads();
       must(group.broadcast(Rank{1}, one(row.key)));
     }
     must(group.broadcast(Rank{0}, one(subject)));

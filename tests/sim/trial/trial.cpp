@@ -23,14 +23,15 @@ void print_crash_note() {
 }
 
 void name_seed_on_crash(const TrialPlan& plan) {
-  crash_note = fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}{}{}{}{}{}{}\n",
-                           plan.seed, plan.machines, plan.stops ? " --stops" : "",
-                           plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "",
-                           plan.holdups ? " --holdups" : "", plan.stints ? " --stints" : "",
-                           plan.piles ? " --piles" : "", plan.addresses ? " --addresses" : "",
-                           plan.pairs ? " --pairs" : "", plan.direct ? " --direct" : "",
-                           plan.suspensions ? " --suspensions" : "",
-                           plan.offloads ? " --offloads" : "", plan.engines ? " --engines" : "");
+  crash_note =
+      fmt::format("crashed in: simulate --seed {} --machines {}{}{}{}{}{}{}{}{}{}{}{}{}{}\n",
+                  plan.seed, plan.machines, plan.stops ? " --stops" : "",
+                  plan.flaps ? " --flaps" : "", plan.leavers ? " --leavers" : "",
+                  plan.holdups ? " --holdups" : "", plan.stints ? " --stints" : "",
+                  plan.piles ? " --piles" : "", plan.addresses ? " --addresses" : "",
+                  plan.pairs ? " --pairs" : "", plan.direct ? " --direct" : "",
+                  plan.suspensions ? " --suspensions" : "", plan.offloads ? " --offloads" : "",
+                  plan.engines ? " --engines" : "", plan.stripes ? " --stripes" : "");
   for (const int signal : {SIGABRT, SIGSEGV}) {
     std::signal(signal, [](int raised) {
       print_crash_note();
@@ -90,6 +91,8 @@ Layout some_layout(const TrialPlan& plan) {
     layout.settings.unexpected_bytes = random.one_of({16, 64, 256, 8192}) * kibibyte;
     layout.settings.envelope_limit = random.one_of({512, 2048, 1 << 21});
     layout.settings.protocol = Protocol::automatic;
+    layout.stripes = plan.stripes;
+    if (plan.stripes) layout.settings.unexpected_bytes *= 16;
   }
   if (plan.direct) {
     if (plan.machines == 0) layout.machines = std::min<std::size_t>(layout.machines, 3);

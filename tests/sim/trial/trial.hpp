@@ -25,6 +25,7 @@ struct TrialPlan {
   bool piles = false;        ///< Favours long lines at a small cap on envelopes.
   bool addresses = false;    ///< Favours addresses that tell of a restart before the stream does.
   bool pairs = false;        ///< Gives neighbours pair rings, and favours their small messages.
+  bool stripes = false;      ///< With those, gives contexts rings and stripes of their own.
   Pairs::Bug pair_bug = Pairs::Bug::none;
   bool engines = false;  ///< With `pairs`: each machine has two engines, with rings between them.
   bool direct = false;   ///< Gives pairs direct connections, and favours their small messages.

@@ -23,11 +23,15 @@ class Library final : core::MatcherHost {
   core::Matcher& matcher() { return matcher_; }
   [[nodiscard]] const core::Matcher& matcher() const { return matcher_; }
   Pairs& pairs() { return pairs_; }
+  [[nodiscard]] const Pairs& pairs() const { return pairs_; }
   Direct& direct() { return direct_; }
   [[nodiscard]] const Direct& direct() const { return direct_; }
   template <typename Command>
   void execute(const Command& command) {
     direct_.note_command(command);
+    if constexpr (std::is_same_v<Command, wire::ReceiveCommand>) {
+      if (pairs_.keep_in_stripe(command)) return;
+    }
     pairs_.rings().execute(command);
   }
   /// False if the send has to go through the agent.

@@ -57,6 +57,7 @@ core::PairRings& Pairs::rings() {
   if (!rings_) {
     rings_.emplace(static_cast<PairHost&>(*this), matcher_, status_, words_, process_.id(),
                    world_.messages_before_ring.value_or(0), process_.agent().table().engines);
+    if (world_.has_stripes) rings_->sender().separate_contexts();
   }
   return *rings_;
 }
@@ -70,7 +71,7 @@ std::optional<wire::CompletionReport> Pairs::send(const wire::SendCommand& comma
   if (sender.is_itself(command.peer) && command.protocol == Protocol::automatic &&
       operation.content.size() > wire::inline_limit && !operation.unmapped &&
       rings().receiver().take_own(command, operation.content)) {
-    return wire::success_of(command, sender.incarnation_of(command.peer));
+    return wire::success_of(command, sender.incarnation_of(command));
   }
   // A bad buffer may show only at its end.
   const auto copy = [&](std::byte* target, ByteView source) {
@@ -80,10 +81,10 @@ std::optional<wire::CompletionReport> Pairs::send(const wire::SendCommand& comma
   if (!core::PairSender::suits(command, operation.content.size()))
     return offer(command, operation, copy);
   const core::PairSender::Route route = sender.send(command, operation.content, copy);
-  if (route > core::PairSender::Route::agent) sender.give_up(command.peer, route);
+  if (route > core::PairSender::Route::agent) sender.give_up(command, route);
   if (route != core::PairSender::Route::ring) return offer(command, operation, copy);
   world_.timeline.trace("{} is in its pair's ring", operation);
-  return wire::success_of(command, sender.incarnation_of(command.peer));
+  return wire::success_of(command, sender.incarnation_of(command));
 }
 
 bool Pairs::read(const wire::AccessCommand& command, const Operation& operation) {
@@ -141,11 +142,39 @@ std::optional<wire::CompletionReport> Pairs::offer(const wire::SendCommand& comm
              negotiate(wire::PairRecord::enquiry, bytes_of(place))) {
     taker = negotiate(wire::PairRecord::pooled_offer, bytes_of(place));
   }
-  sender.note_outcome(command.peer, taker.has_value());
+  sender.note_outcome(command, taker.has_value());
   if (!taker) return std::nullopt;
   ++accepted_offers;
   world_.timeline.trace("{} was offered and accepted", operation);
   return wire::success_of(command, *taker);
+}
+
+/// The application then tests it a few times, at ever longer intervals.
+bool Pairs::keep_in_stripe(const wire::ReceiveCommand& command) {
+  if (!world_.has_stripes || process_.is_attaching() || command.mode != wire::ReceiveMode::take ||
+      command.waits == 0 || command.buffer.length > wire::inline_limit) {
+    return false;
+  }
+  rings().receiver().delegate_for(command);
+  if (!rings().receiver().keep(command)) return false;
+  const std::size_t stripe = core::PairReceiver::stripe_of(command.context);
+  for (Duration delay = 1us; delay < 20ms; delay *= 4)
+    world_.timeline.after(delay, [this, stripe] { match_in_stripe(stripe); });
+  return true;
+}
+
+void Pairs::match_in_stripe(std::size_t stripe) {
+  if (process_.halted() || process_.state == Process::State::dead ||
+      process_.agent().state() != Agent::State::running) {
+    return;
+  }
+  const auto deliver = [&](const wire::CompletionReport& report, ByteView payload) {
+    if (!process_.write(report.address, payload)) return false;
+    process_.library().complete(report);
+    ++stripe_messages;
+    return true;
+  };
+  if (!rings().receiver().match(stripe, deliver)) rings().receiver().recall_stripe(stripe);
 }
 
 void Pairs::look_at_offer() {

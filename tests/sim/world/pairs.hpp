@@ -37,6 +37,8 @@ class Pairs final : core::PairHost {
   /// The send's completion, if a ring has taken it.
   std::optional<wire::CompletionReport> send(const wire::SendCommand& command,
                                              const Operation& operation);
+  /// False if the matcher has to get it.
+  bool keep_in_stripe(const wire::ReceiveCommand& command);
   void apply(ByteView notice);
   void seal(wire::PeerId peer);
   [[nodiscard]] bool has_record() const { return words_.has_record(); }
@@ -51,6 +53,7 @@ class Pairs final : core::PairHost {
   bool is_computing = false;      ///< If so, no thread of the application advances the transfers.
   Duration between_calls = 10us;  ///< Of that thread, otherwise.
   std::uint64_t answered_reads = 0;
+  std::uint64_t stripe_messages = 0;  ///< That have met their receives there.
   std::uint64_t accepted_offers = 0;  ///< Of this sender's.
   std::uint64_t chunk_bytes = 0;      ///< That have been received.
 
@@ -61,6 +64,7 @@ class Pairs final : core::PairHost {
   std::optional<wire::CompletionReport> offer(const wire::SendCommand& command,
                                               const Operation& operation, Copy copy);
   void look_at_offer();
+  void match_in_stripe(std::size_t stripe);
   void complete_read(const wire::CompletionReport& report, ByteView bytes) override;
   bool can_fill(wire::Extent buffer) override;
   ByteView view_pool(wire::PeerId /*source*/, wire::PooledPayload /*payload*/) override {

@@ -22,6 +22,7 @@ World::World(const Layout& layout)
       loop_time(layout.loop_time),
       rank_delay(layout.rank_delay),
       messages_before_ring(layout.messages_before_ring),
+      has_stripes(layout.stripes),
       messages_before_connection(layout.messages_before_connection),
       ranks_per_machine(layout.ranks_per_machine),
       sites_(layout.machines + layout.strangers) {

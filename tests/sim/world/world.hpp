@@ -23,6 +23,7 @@ struct Layout {
   /// After so many messages a pair asks for a ring. Without it, all go through the agent.
   std::optional<std::uint32_t> messages_before_ring;
   std::optional<std::uint32_t> messages_before_connection;  ///< The same for a direct connection.
+  bool stripes = false;  ///< Whether contexts get rings of their own, and those are delegated.
   bool attached = true;  ///< Whether the ranks are there from the start.
   std::uint64_t seed = 0;
   bool verbose = false;  ///< Whether to print every event.
@@ -103,6 +104,7 @@ class World {
   const Duration loop_time;
   const Duration rank_delay;
   const std::optional<std::uint32_t> messages_before_ring;
+  const bool has_stripes;
   const std::optional<std::uint32_t> messages_before_connection;
   /// How far an agent's work clock moves at each look. With none, no batch ever ends.
   Duration work_between_looks{};
