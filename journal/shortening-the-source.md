@@ -64,3 +64,32 @@ These were read and kept:
 - **Code for Open MPI 5 alone.** It could not be compiled on the host.
 
 Searches for unused functions and fields, and for similar functions, found next to nothing else. A much shorter source needs a decision to drop a feature.
+
+## A third pass
+
+Shards for threads and several cards needed room. The aim was 1,000 lines, and **715 went** (59cb5c66). Only 71 of them were statements or declarations.
+The rest were the frames of files: 194 includes and pragmas, 148 lines of namespaces, 263 blank lines, and 39 comments, most of which explained an order of includes that no longer matters.
+
+About 30,000 lines were read whole: the launcher, the command, the provider, the C interface, layouts, `bootstrap`, `base`, the agent's insight, most of `ipc`, and Open MPI's hook, files and operators.
+
+| What | Kind |
+|---|---|
+| `src` has 56 files fewer. A helper with one user went into that user's file, and small files of one subject became one | Frames |
+| Some thirty files of `src/mpi` each included Open MPI's internal headers in a fixed order. `mpi/open_mpi.hpp` now does, and each file of the components has been parsed with the headers of Open MPI 5 too | Frames |
+| Each of the provider's seven objects had its own table of basic calls. `Object` now makes it | Logic |
+| Each call that is put around one of a file's kept its predecessor in its own way. They share `put_around` | Logic |
+| Reporting a failure and returning its status is one call, and a hand-written parser and a formatter gave way to the shared ones | Logic |
+
+These were tried and undone:
+
+- **Fifteen further folds,** for about 220 lines. Each left a file with two jobs, such as the provider's fabric with its event queue, or the event loop with the job's clock.
+- **The wrappers of `mpi/exports.hpp` for interpositions too.** That saved 15 lines, and turned plain functions into generic lambdas.
+
+These were read and kept, by argument:
+
+- **The undoing of interpositions,** again. The library is never unloaded, but some wrappers use the messenger, which MPI_Finalize destroys.
+- **Three searches for a communicator's number,** in `hook/numbering.cpp`, `hook/duplication.cpp` and `pml/creation.cpp`. One blocks, one must not, and one has no communicator to agree on.
+- **Libraries for ELF files, HTTP and splitting text.** Each would replace a few dozen lines at most, and the first two are new dependencies.
+
+A search for includes that nothing uses found under 90 doubtful ones among 4,900, and one for functions that only tests call found one.
+What stands in the way of the aim is that the remaining code is behaviour. The largest part that could go with a single feature is the search for MPI singletons, at about 1,200 lines.
