@@ -51,7 +51,7 @@ Agent::Agent(Inheritance inheritance, Crew& crew)
       ledger_(std::move(inheritance.ledger)),
       backend_(net::open_backend(
                    {settings_, plan_.secret, inheritance.table->machines[plan_.machine.value],
-                    std::move(inheritance.sockets)},
+                    std::move(inheritance.sockets), inheritance.table->cards},
                    poller_)
                    .or_else(refuse_to_start)
                    .value()),
@@ -83,8 +83,9 @@ Agent::Agent(Inheritance inheritance, Crew& crew)
   engine_.statistics().agent_process = static_cast<std::uint64_t>(::getpid());
   poller_.watch(bulk_lanes_.board().doorbell, EPOLLIN | EPOLLET, {os::Source::doorbell});
   poller_.watch(bulk_lanes_.board().poller.descriptor(), EPOLLIN, {os::Source::lanes});
-  if (plan_.cores == wire::CoreLayout::full)
-    threads_.lock().wake_up_on(network_.backend().datagram_descriptor());
+  if (plan_.cores != wire::CoreLayout::full) return;
+  for (const Descriptor* socket : network_.backend().datagram_sockets())
+    threads_.lock().wake_up_on(*socket);
 }
 
 int Agent::run() {
@@ -480,8 +481,7 @@ void Agent::advance_clock() {
 }
 
 void Agent::wake(core::Awakening& awakening) {
-  see_through(awakening, network_.backend(), engine_.directory().self().agent_id.address,
-              suspended_);
+  see_through(awakening, network_.backend(), suspended_);
   const Instant settled_at = Clock::now();
   const Duration suspension = awakening.end(settled_at - suspended_);
   suspended_ += suspension;

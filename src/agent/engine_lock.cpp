@@ -28,7 +28,7 @@ EngineLock::Mark EngineLock::leave(Duration patience) {
 }
 
 void EngineLock::wake_up_on(const Descriptor& socket) {
-  wake_ups_.emplace();
+  if (!wake_ups_) wake_ups_.emplace();
   wake_ups_->watch(socket, EPOLLIN | EPOLLET, {os::Source::datagrams});
   wake_ups_->watch(timer_.descriptor(), EPOLLIN | EPOLLET, {os::Source::doorbell});
 }

@@ -94,6 +94,11 @@ Outcome<std::vector<Inheritance>> Inheritance::collect() {
     one.rank_listener = inherit(AgentDescriptor::rank_listener, index);
     one.sockets.streams = inherit(AgentDescriptor::stream_listener, index);
     one.sockets.datagrams = inherit(AgentDescriptor::datagrams, index);
+    for (std::size_t card = 0; card < plan->further_cards; ++card) {
+      const std::size_t place = engines.per_machine() + index * plan->further_cards + card;
+      one.sockets.further.push_back({inherit(AgentDescriptor::stream_listener, place),
+                                     inherit(AgentDescriptor::datagrams, place)});
+    }
     if (plan->replaceable != 0) {
       auto ledger = LedgerFile::open(inherit(AgentDescriptor::ledger, index));
       if (!ledger) return tl::unexpected(ledger.error());

@@ -6,12 +6,11 @@
 
 namespace orrery::agent {
 
-/// Whether the socket has filled up in the pause. Then others have run, and what would show for how
+/// Whether a socket has filled up in the pause. Then others have run, and what would show for how
 /// long is lost, so none of the pause can be taken for a suspension.
 bool has_lost_datagrams(net::Backend& backend);
 
 /// Returns once the awakening is settled. The engine's clock is `behind` the host's.
-void see_through(core::Awakening& awakening, net::Backend& backend,
-                 const wire::NetworkAddress& own_address, Duration behind);
+void see_through(core::Awakening& awakening, net::Backend& backend, Duration behind);
 
 }  // namespace orrery::agent

@@ -12,8 +12,9 @@ namespace orrery::bootstrap {
 namespace {
 
 Outcome<Descriptor> write_plan(const AgentStart& start, bool owned) {
-  const wire::AgentPlan plan{start.secret, start.machine, static_cast<std::uint8_t>(owned),
-                             start.layout, static_cast<std::uint8_t>(!start.ledgers.empty())};
+  wire::AgentPlan plan{start.secret, start.machine, static_cast<std::uint8_t>(owned), start.layout,
+                       static_cast<std::uint8_t>(!start.ledgers.empty())};
+  plan.further_cards = start.post.network.further.size();
   std::vector<std::byte> content = start.table.encode();
   content.insert(content.begin(), bytes_of(plan).begin(), bytes_of(plan).end());
   return create_memory_file("orrery-plan", content);
@@ -57,6 +58,13 @@ Outcome<OwnedAgent> spawn_agent(const AgentStart& start, Kinship kinship) {
     if (engine == 0) hand_over(wire::AgentDescriptor::owner, theirs);
     if (!start.ledgers.empty()) hand_over(wire::AgentDescriptor::ledger, start.ledgers[engine]);
   }
+  for (std::size_t index = 0; index < start.table.engines.per_machine(); ++index) {
+    for (const os::AgentSockets& card : start.post.of_engine(index).network.further) {
+      hand_over(wire::AgentDescriptor::stream_listener, card.streams);
+      hand_over(wire::AgentDescriptor::datagrams, card.datagrams);
+      ++engine;
+    }
+  }
   return spawn(process).map([&](pid_t started) { return OwnedAgent{started, std::move(ours)}; });
 }
 
@@ -74,26 +82,25 @@ void note(const wire::Departure& departure, AgentNews& news) {
 
 }  // namespace
 
-Outcome<AgentPost> AgentPost::open(const wire::NetworkAddress& address) {
+Outcome<AgentPost> AgentPost::open(const wire::Cards& cards) {
   std::string name = "orrery-" + random_phrase();
   auto listener = ipc::listen_locally(name);
   if (!listener) return tl::unexpected(listener.error());
   ipc::PublicSocket ranks(std::move(*listener));
-  auto network = os::open_agent_sockets(address);
+  auto network = os::open_agent_sockets(cards);
   if (!network) return tl::unexpected(network.error());
   return AgentPost{std::move(name), std::move(ranks), std::move(*network)};
 }
 
 /// The ports after a free one may be taken.
-Outcome<AgentPost> AgentPost::open_for_engines(const wire::NetworkAddress& address,
-                                               std::size_t engines) {
-  for (int tries_left = address.port == 0 ? 1000 : 1;;) {
-    auto post = open(address);
+Outcome<AgentPost> AgentPost::open_for_engines(const wire::Cards& cards, std::size_t engines) {
+  for (int tries_left = cards.first().port == 0 ? 1000 : 1;;) {
+    auto post = open(cards);
     if (!post) return post;
-    wire::NetworkAddress next = post->network.address;
+    std::uint16_t port = post->network.address.port;
     std::string reason = "the agent's engines need more ports than follow its own";
-    while (post->further.size() + 1 < engines && ++next.port != 0) {
-      auto opened = open(next);
+    while (post->further.size() + 1 < engines && ++port != 0) {
+      auto opened = open(cards.at_port(port));
       if (!opened) {
         reason = opened.error();
         break;

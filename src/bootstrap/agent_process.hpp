@@ -22,9 +22,8 @@ struct AgentPost {
   std::vector<AgentPost> further;  ///< Those of further engines, at the next ports.
 
   /// With a random name.
-  static Outcome<AgentPost> open(const wire::NetworkAddress& address);
-  static Outcome<AgentPost> open_for_engines(const wire::NetworkAddress& address,
-                                             std::size_t engines);
+  static Outcome<AgentPost> open(const wire::Cards& cards);
+  static Outcome<AgentPost> open_for_engines(const wire::Cards& cards, std::size_t engines);
   [[nodiscard]] const AgentPost& of_engine(std::size_t index) const {
     return index == 0 ? *this : further[index - 1];
   }

@@ -1,11 +1,11 @@
 #include "bootstrap/listen_address.hpp"
 
 #include <arpa/inet.h>
-#include <ifaddrs.h>
 #include <net/if.h>
 #include <sys/utsname.h>
 
 #include <algorithm>
+#include <sstream>
 #include <vector>
 
 #include "bootstrap/environment.hpp"
@@ -14,11 +14,7 @@
 namespace orrery::bootstrap {
 namespace {
 
-struct Interface {
-  std::string name;
-  wire::NetworkAddress address;
-  unsigned flags = 0;
-};
+using os::Interface;
 
 wire::NetworkAddress from_ipv4(in_addr_t host) {
   wire::NetworkAddress address{.host = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff}};
@@ -39,25 +35,14 @@ bool stays_within_host(const Interface& interface) {
          std::ranges::any_of(names, [&](auto name) { return interface.name.starts_with(name); });
 }
 
-/// An entry for each address with a carrier, except IPv6's link-local ones. The likeliest to lead
+/// An entry for each address with those flags, except IPv6's link-local ones. The likeliest to lead
 /// to other hosts come first: IPv4 before IPv6, and both before those that stay within the host.
-std::vector<Interface> running_interfaces() {
-  std::vector<Interface> interfaces;
-  ifaddrs* list = nullptr;
-  if (::getifaddrs(&list) != 0) return interfaces;
-  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || (entry->ifa_flags & IFF_RUNNING) == 0) continue;
-    if (entry->ifa_addr->sa_family == AF_INET) {
-      const auto* ipv4 = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
-      interfaces.push_back({entry->ifa_name, from_ipv4(ipv4->sin_addr.s_addr), entry->ifa_flags});
-    } else if (entry->ifa_addr->sa_family == AF_INET6) {
-      const in6_addr& host = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr)->sin6_addr;
-      if (IN6_IS_ADDR_LINKLOCAL(&host)) continue;
-      interfaces.push_back({entry->ifa_name, {}, entry->ifa_flags});
-      std::memcpy(interfaces.back().address.host.data(), &host, sizeof(host));
-    }
-  }
-  ::freeifaddrs(list);
+std::vector<Interface> running_interfaces(unsigned flags = IFF_RUNNING) {
+  std::vector<Interface> interfaces = os::list_interfaces();
+  std::erase_if(interfaces, [&](const Interface& one) {
+    const auto host = std::bit_cast<in6_addr>(one.address.host);
+    return (one.flags & flags) != flags || IN6_IS_ADDR_LINKLOCAL(&host);
+  });
   std::ranges::stable_sort(interfaces, {}, [](const Interface& one) {
     return std::pair{stays_within_host(one), !os::is_ipv4(one.address)};
   });
@@ -82,28 +67,51 @@ wire::NetworkAddress outward_address() {
   return interfaces.front().address;
 }
 
+Outcome<wire::NetworkAddress> parse_card(const std::string& text, unsigned flags) {
+  for (const Interface& interface : running_interfaces(flags)) {
+    if (interface.name == text) return interface.address;
+  }
+  return os::resolve(text);
+}
+
 }  // namespace
 
 wire::NetworkAddress loopback_address() {
   return from_ipv4(htonl(INADDR_LOOPBACK));
 }
 
-Outcome<wire::NetworkAddress> parse_listen_address(const std::string& text) {
-  for (const Interface& interface : running_interfaces()) {
-    if (interface.name == text) return interface.address;
+/// One of several cards needs no carrier, as it may get one later.
+Outcome<wire::Cards> parse_listen_address(const std::string& text) {
+  if (text.find(',') == std::string::npos) return parse_card(text, IFF_RUNNING);
+  wire::Cards cards;
+  std::istringstream names(text + ',');
+  std::size_t count = 0;
+  for (std::string name; std::getline(names, name, ','); cards.further = count++) {
+    if (count == wire::Cards::limit) return failure("'{}' names more than {} cards", text, count);
+    const auto card = parse_card(name, 0);
+    if (!card) return failure("'{}' is no interface with an address, and no host", name);
+    if (is_wildcard(*card)) return failure("one of several cards can't be the wildcard {}", name);
+    if (std::ranges::count(cards.all(), card->host, &wire::NetworkAddress::host) > 0)
+      return failure("'{}' names one address twice", text);
+    if (count > 0 && os::is_loopback(*card) != os::is_loopback(cards.first()))
+      return failure("'{}' mixes loopback with a card", text);
+    if (count > 0 && card->port != 0 && card->port != cards.first().port)
+      return failure("all cards have the port of the first, and {} names another", name);
+    cards.addresses[count] = *card;
   }
-  return os::resolve(text);
+  return cards;
 }
 
 bool is_wildcard(const wire::NetworkAddress& address) {
   return address.host == from_ipv4(INADDR_ANY).host || address.host == wire::NetworkAddress{}.host;
 }
 
-Outcome<wire::NetworkAddress> choose_listen_address(Reach reach) {
+Outcome<wire::Cards> choose_listen_address(Reach reach) {
   const auto chosen = read_variable(variable::listen);
   if (!chosen) return reach == Reach::network ? outward_address() : loopback_address();
   auto address = parse_listen_address(*chosen);
-  if (address && is_wildcard(*address)) address = failure("peers can't reach a wildcard address");
+  if (address && is_wildcard(address->first()))
+    address = failure("peers can't reach a wildcard address");
   if (!address) return failure("{}={}: {}", variable::listen, *chosen, address.error());
   return address;
 }

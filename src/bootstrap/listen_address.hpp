@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/outcome.hpp"
-#include "wire/identity.hpp"
+#include "wire/cards.hpp"
 
 namespace orrery::bootstrap {
 
@@ -15,8 +15,8 @@ enum class Reach : std::uint8_t { this_host, network };
 
 wire::NetworkAddress loopback_address();
 
-/// Reads the name of an interface, such as "eth0", or "HOST[:PORT]".
-Outcome<wire::NetworkAddress> parse_listen_address(const std::string& text);
+/// Reads the name of an interface, such as "eth0", or "HOST[:PORT]", or several with commas.
+Outcome<wire::Cards> parse_listen_address(const std::string& text);
 
 /// Whether the host is 0.0.0.0 or ::, which can be listened at but is of no use to a peer.
 bool is_wildcard(const wire::NetworkAddress& address);
@@ -24,7 +24,7 @@ bool is_wildcard(const wire::NetworkAddress& address);
 /// For an agent that the library starts: ORRERY_LISTEN if it is set. Otherwise loopback for
 /// `this_host`, and for `network` the address of the host's name or, if that is loopback, of
 /// the first interface that is up.
-Outcome<wire::NetworkAddress> choose_listen_address(Reach reach);
+Outcome<wire::Cards> choose_listen_address(Reach reach);
 
 /// The interfaces among which that chooses.
 std::vector<std::string> outward_interface_names();

@@ -87,9 +87,8 @@ void add_real_machine_options(CLI::App& parser, launch::Options& options) {
       ->type_name("HOST:PORT");
   parser.add_option("--rejoin", options.rejoin, "Enter a running job through any live agent")
       ->type_name("HOST:PORT");
-  parser
-      .add_option("--listen", options.listen, "This machine's agent; an interface's name will do")
-      ->type_name("HOST[:PORT]");
+  parser.add_option("--listen", options.listen, "The agent's interfaces or addresses")
+      ->type_name("HOST[:PORT],...");
   parser.add_option("--secret-file", options.secret_file, "Instead of ORRERY_SECRET")
       ->type_name("FILE");
   add_amount(parser, "--meet-timeout", options.meeting_seconds, seconds_limit,

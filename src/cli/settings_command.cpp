@@ -20,7 +20,7 @@ void add_launch_variables(Table& table) {
   for (const auto& [name, meaning] : std::initializer_list<std::pair<const char*, const char*>>{
            {variable::bind, "as `orrery run --bind`"},
            {variable::poll, "as `orrery run --poll`"},
-           {variable::listen, "the interface or address of an agent that a rank starts"},
+           {variable::listen, "the interfaces or addresses of an agent that a rank starts"},
            {variable::agent_program, "the path of orrery-agent"}}) {
     const auto value = bootstrap::read_variable(name);
     table.add({value ? assignment(name, *value) : fmt::format("# {}", name),

@@ -23,7 +23,12 @@ Outcome<MeetingPoint> open_meeting_point(const JobPlan& plan) {
     MeetingPoint listeners;
     listeners.push_back(std::move(first));
     // This host may lack the name's further addresses, or serve them through the first listener.
-    for (const wire::NetworkAddress& address : std::span(plan.contacts).subspan(1)) {
+    std::vector further(plan.contacts.begin() + 1, plan.contacts.end());
+    if (plan.listen && plan.listen->size() > 1) {
+      for (const auto& card : plan.listen->all())
+        further.push_back({card.host, plan.contacts[0].port});
+    }
+    for (const wire::NetworkAddress& address : further) {
       if (auto listener = os::listen_at(address)) listeners.push_back(std::move(*listener));
     }
     return listeners;

@@ -292,6 +292,7 @@ void Hub::hand_out_table_if_all_are_here() {
     wire::AgentId& agent_id = table.machines.emplace_back(member->join->agent_id);
     agent_id.job = job;
     agent_id.address = member->join->address_in(uses_ipv4).value_or(agent_id.address);
+    if (member->join->cards.size() > 1) table.cards.push_back(member->join->cards);
     for (std::uint16_t slot = 0; slot < member->join->ranks; ++slot) {
       table.ranks.push_back({agent_id.machine, {slot}});
     }

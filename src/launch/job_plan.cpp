@@ -163,7 +163,7 @@ std::filesystem::path name_folder() {
 }
 
 bool JobPlan::listens_at_any_ipv4() const {
-  return listen && os::is_ipv4(*listen) && bootstrap::is_wildcard(*listen);
+  return listen && os::is_ipv4(listen->first()) && bootstrap::is_wildcard(listen->first());
 }
 
 Outcome<std::vector<wire::NetworkAddress>> JobPlan::look_up_contacts() const {

@@ -60,7 +60,7 @@ struct JobPlan {
   std::vector<LocalMachine> local_machines;
   /// The addresses of `meet` or `rejoin`. There may be none yet, unless the meeting is held here.
   std::vector<wire::NetworkAddress> contacts;
-  std::optional<wire::NetworkAddress> listen;
+  std::optional<wire::Cards> listen;
   /// For the files of PMIx and Open MPI. Empty if neither this job nor its attempts need one.
   std::filesystem::path folder;
   /// The folder of Orrery's components for Open MPI, or why they are of no use to this program.

@@ -59,6 +59,8 @@ struct Join {
   wire::NetworkAddress alternative;
   std::uint8_t runs_steward = 0;
   std::uint8_t engines = 1;  ///< The most that its agent may have.
+  wire::Cards cards;
+  std::array<std::uint16_t, 3> unused{};
 };
 
 /// An encoded message, shared by all the links that it goes out on.

@@ -26,8 +26,10 @@ bootstrap::Environment rank_environment(const JobPlan& plan, const LocalMachine&
   environment.set(variable::spare_cores, fmt::to_string(fmt::join(machine.cores.spare, ",")));
   environment.set(Secret::variable, plan.phrase);
   if (plan.runs_stewards()) {
-    environment.set(rerun_variable::host,
-                    os::to_string({.host = seat.table.machines[machine.id.value].address.host}));
+    std::string hosts = os::to_string({.host = seat.table.machines[machine.id.value].address.host});
+    for (const os::AgentSockets& card : seat.post.network.further)
+      hosts += ',' + os::to_string({.host = card.address.host});
+    environment.set(rerun_variable::host, hosts);
     return environment;
   }
   forbid_running_alone(plan, environment);

@@ -23,24 +23,19 @@ tl::unexpected<Failure> failed(std::string reason) {
   return tl::unexpected(Failure{.reason = std::move(reason)});
 }
 
-/// One way to the meeting, or to a live agent.
-struct Route {
-  wire::NetworkAddress to;
-  wire::NetworkAddress from;  ///< A wildcard leaves it to the kernel.
-};
-
-/// Where routes go by the source, a contact may be in reach only from the address of `--listen`, or
+/// Where routes go by the source, a contact may be in reach only from an address of `--listen`, or
 /// only from another.
-std::vector<Route> routes_of(const JobPlan& plan) {
-  std::vector<Route> routes;
+std::vector<os::Route> routes_of(const JobPlan& plan) {
+  std::vector<os::Route> routes;
   routes.reserve(2 * plan.contacts.size());
-  for (const wire::NetworkAddress& contact : plan.contacts) routes.push_back({contact});
-  if (!plan.listen || bootstrap::is_wildcard(*plan.listen)) return routes;
+  for (const wire::NetworkAddress& contact : plan.contacts) routes.push_back({.to = contact});
+  if (!plan.listen || bootstrap::is_wildcard(plan.listen->first())) return routes;
   for (const wire::NetworkAddress& contact : plan.contacts) {
     const auto usual = os::source_towards(contact);
-    if (os::is_ipv4(contact) == os::is_ipv4(*plan.listen) && !os::is_loopback(contact) &&
-        (!usual || usual->host != plan.listen->host)) {
-      routes.push_back({contact, *plan.listen});
+    for (const wire::NetworkAddress& card : plan.listen->all()) {
+      if (os::is_ipv4(contact) == os::is_ipv4(card) && !os::is_loopback(contact) &&
+          (!usual || usual->host != card.host))
+        routes.push_back({card, contact});
     }
   }
   return routes;
@@ -68,10 +63,10 @@ Outcome<Descriptor> reach(JobPlan& plan, const wire::Greeting& greeting, Instant
       if (found && !std::ranges::is_permutation(*found, plan.contacts)) plan.contacts = *found;
       looked_up_at = Clock::now();
     }
-    const std::vector<Route> routes = routes_of(plan);
+    const std::vector<os::Route> routes = routes_of(plan);
     if (routes.empty()) continue;
     const std::size_t turn = attempts++ % routes.size();
-    const auto [contact, from] = routes[turn];
+    const auto [from, contact] = routes[turn];
     auto socket = os::dial_from(from, contact);
     // A socket can connect to itself, when the kernel picks the very port that it dials.
     if (!socket || os::local_address(*socket) == contact) continue;
@@ -133,7 +128,8 @@ tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine,
                   plan.settings,
                   alternative ? alternative->new_agent_id(machine).address : wire::NetworkAddress{},
                   plan.runs_stewards(),
-                  static_cast<std::uint8_t>(plan.engines)};
+                  static_cast<std::uint8_t>(plan.engines),
+                  os::cards_of(opened->first.network)};
   (*hub)->send(
       {.kind = Message::Kind::join, .body = {bytes_of(join).begin(), bytes_of(join).end()}});
 
@@ -147,6 +143,8 @@ tl::expected<Seat, Failure> meet(const JobPlan& plan, wire::MachineId machine,
   auto table = wire::JobTable::decode(answer->body);
   if (!table) return failed(table.error());
   if (table->machines.size() != join.machines) return failed("the meeting gave a wrong table");
+  if (!table->cards.empty() && table->cards.front().first() == table->machines.front().address)
+    (*hub)->add_routes(join.cards, table->cards.front());
   const wire::NetworkAddress chosen = table->machines[machine.value].address;
   if (alternative && chosen == join.alternative)
     return Seat{std::move(*alternative), std::move(*table), std::move(*hub)};
@@ -173,7 +171,7 @@ void ask_witnesses(wire::JobTable& table, wire::MachineId machine, const JobPlan
     const auto theirs =
         os::dial_and_greet(witness.address, plan.secret, {.purpose = wire::Purpose::table},
                            Clock::now() + witness_patience,
-                           plan.listen.value_or(wire::NetworkAddress{}))
+                           plan.listen.value_or(wire::Cards{}).first())
             .and_then(fetch_table);
     if (theirs) table.catch_up_with(*theirs);
   }

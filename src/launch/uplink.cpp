@@ -23,9 +23,10 @@ wire::Greeting Uplink::first_greeting() {
 Outcome<std::unique_ptr<Uplink>> Uplink::open(const JobPlan& plan, Descriptor socket,
                                               const std::optional<wire::Greeting>& greeting) {
   auto uplink = std::make_unique<Uplink>(plan, greeting);
-  uplink->hub_address_ = os::remote_address(socket);
+  os::Route& route = uplink->routes_.emplace_back();
+  if (greeting) route.to = os::remote_address(socket).value_or(plan.contacts.front());
   const auto own = os::local_address(socket);
-  if (own && plan.listen && own->host == plan.listen->host) uplink->source_ = *own;
+  if (own && plan.listen && own->host == plan.listen->first().host) route.from = *own;
   uplink->link_.connect(std::move(socket));
   if (const auto& health = uplink->loop_.health(); !health) return tl::unexpected(health.error());
   auto thread = start_thread([self = uplink.get()] { self->run(); });
@@ -48,6 +49,13 @@ void Uplink::close() {
 
 void Uplink::send(const Message& message) {
   loop_.post([this, frame = encode(message)] { link_.send(frame); });
+}
+
+void Uplink::add_routes(const wire::Cards& own, const wire::Cards& hub) {
+  loop_.post([this, own, hub] {
+    for (std::size_t card = 0; card < std::min(own.size(), hub.size()); ++card)
+      routes_.push_back({own.addresses[card], {hub.addresses[card].host, routes_[0].to.port}});
+  });
 }
 
 Outcome<Message> Uplink::await(Instant deadline) {
@@ -118,8 +126,9 @@ bool Uplink::works_both_ways(Instant now) {
 }
 
 void Uplink::dial() {
-  const wire::NetworkAddress contact = hub_address_.value_or(plan_.contacts.front());
-  auto socket = os::dial_from(source_, contact);
+  std::ranges::rotate(routes_, routes_.begin() + 1);
+  const auto [from, contact] = routes_.front();
+  auto socket = os::dial_from(from, contact);
   // A socket can connect to itself, when the kernel picks the very port that it dials.
   if (!socket || os::local_address(*socket) == contact) return;
   ++greeting_->hello.connection;

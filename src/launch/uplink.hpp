@@ -26,6 +26,8 @@ class Uplink {
   ~Uplink() { close(); }
 
   void send(const Message& message);
+  /// Lets the link come back over any card of this machine and machine 0.
+  void add_routes(const wire::Cards& own, const wire::Cards& hub);
   /// For the meeting, when there is nothing else to do but wait.
   Outcome<Message> await(Instant deadline);
   /// From now on, messages go to `listener`, on `loop`.
@@ -62,13 +64,12 @@ class Uplink {
   /// What the connection had delivered in its last silence, until it has delivered more, or all.
   std::optional<std::uint64_t> delivered_at_silence_;
   bool over_ = false;
+  std::vector<os::Route> routes_;  ///< Dials take them in turn. One has led to the meeting.
 
   std::mutex mutex_;
   std::condition_variable arrived_;
   std::deque<std::optional<Message>> heard_;  ///< Until there is a listener.
   Link::Listener listener_;
-  Outcome<wire::NetworkAddress> hub_address_;  ///< The one of its name's that has answered.
-  wire::NetworkAddress source_;  ///< A wildcard, unless it has come from that of `--listen`.
   std::thread thread_;
 };
 

@@ -9,6 +9,8 @@
 namespace orrery::net {
 
 Outcome<std::unique_ptr<Backend>> open_backend(BackendConfig config, const os::Poller& poller) {
+  if (config.settings.network != NetworkName::native && !config.sockets.further.empty())
+    return failure("several cards need TCP; name only one, or leave out --network");
   if (config.settings.network == NetworkName::verbs) {
 #ifdef ORRERY_WITH_VERBS
     auto memory = CardMemory::open(config.self.address, config.settings.pinned_bytes);

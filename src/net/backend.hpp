@@ -36,8 +36,10 @@ class Backend : public core::Network {
   /// Comes at each tick of the engine.
   virtual void tick(Instant now) = 0;
 
-  /// This is readable while a datagram waits that should be answered at once.
-  [[nodiscard]] virtual const Descriptor& datagram_descriptor() const = 0;
+  /// The way that datagrams take to that agent at present.
+  virtual os::Route route_to(const wire::NetworkAddress& agent) = 0;
+  /// One of these is readable while a datagram waits that should be answered at once.
+  [[nodiscard]] virtual std::vector<const Descriptor*> datagram_sockets() const = 0;
   /// Reads those datagrams, and tells the listener of nothing.
   virtual void divert_datagrams(absl::FunctionRef<void(ByteView)> accept) = 0;
 };
@@ -46,7 +48,8 @@ struct BackendConfig {
   Settings settings;
   Secret secret;
   wire::AgentId self;
-  os::AgentSockets sockets;  ///< They are bound to the address in `self`.
+  os::AgentSockets sockets;        ///< They are bound to the address in `self`.
+  std::vector<wire::Cards> cards;  ///< As in the job's table.
 };
 
 /// Returns the backend that the setting `network` asks for, or says why this host can't have it.

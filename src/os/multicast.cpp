@@ -1,7 +1,6 @@
 #include "os/multicast.hpp"
 
 #include <fmt/format.h>
-#include <ifaddrs.h>
 #include <net/if.h>
 
 namespace orrery::os {
@@ -24,37 +23,25 @@ Outcome<wire::NetworkAddress> group_address(std::uint64_t name, int family) {
                      : fmt::format("[ff15::{:x}]:{}", name & 0xffff, port));
 }
 
-bool join_ipv4(const Descriptor& socket, const SocketAddress& group, const SocketAddress& local) {
-  const auto host = [](const SocketAddress& address) {
-    return reinterpret_cast<const sockaddr_in*>(address.get())->sin_addr;
+bool join_ipv4(const Descriptor& socket, const wire::NetworkAddress& group,
+               const wire::NetworkAddress& local) {
+  const auto host = [](const wire::NetworkAddress& address) {
+    return std::bit_cast<std::array<in_addr, 4>>(address.host).back();
   };
   return set_option(socket, IPPROTO_IP, IP_MULTICAST_IF, host(local)) &&
          set_option(socket, IPPROTO_IP, IP_ADD_MEMBERSHIP, ip_mreq{host(group), host(local)});
 }
 
-/// 0 if no interface has that address.
-unsigned interface_with(const in6_addr& host) {
-  ifaddrs* all = nullptr;
-  if (::getifaddrs(&all) != 0) return 0;
-  unsigned index = 0;
-  for (const ifaddrs* entry = all; entry != nullptr && index == 0; entry = entry->ifa_next) {
-    const auto* address = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr);
-    if (address != nullptr && address->sin6_family == AF_INET6 &&
-        std::memcmp(&address->sin6_addr, &host, sizeof(host)) == 0) {
-      index = ::if_nametoindex(entry->ifa_name);
-    }
+bool join_ipv6(const Descriptor& socket, const wire::NetworkAddress& group,
+               const wire::NetworkAddress& local) {
+  for (const Interface& interface : list_interfaces()) {
+    if (interface.address.host != local.host) continue;
+    const ipv6_mreq request{std::bit_cast<in6_addr>(group.host),
+                            ::if_nametoindex(interface.name.c_str())};
+    return set_option(socket, IPPROTO_IPV6, IPV6_MULTICAST_IF, request.ipv6mr_interface) &&
+           set_option(socket, IPPROTO_IPV6, IPV6_JOIN_GROUP, request);
   }
-  ::freeifaddrs(all);
-  return index;
-}
-
-bool join_ipv6(const Descriptor& socket, const SocketAddress& group, const SocketAddress& local) {
-  const auto host = [](const SocketAddress& address) {
-    return reinterpret_cast<const sockaddr_in6*>(address.get())->sin6_addr;
-  };
-  const unsigned interface = interface_with(host(local));
-  return interface != 0 && set_option(socket, IPPROTO_IPV6, IPV6_MULTICAST_IF, interface) &&
-         set_option(socket, IPPROTO_IPV6, IPV6_JOIN_GROUP, ipv6_mreq{host(group), interface});
+  return false;
 }
 
 }  // namespace
@@ -69,7 +56,7 @@ Outcome<MulticastGroup> MulticastGroup::join(std::uint64_t name,
   const auto join = own.family() == AF_INET ? join_ipv4 : join_ipv6;
   // Several agents of one host may be members.
   if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1) ||
-      ::bind(socket.get(), group.get(), group.length()) != 0 || !join(socket, group, own)) {
+      ::bind(socket.get(), group.get(), group.length()) != 0 || !join(socket, *address, local)) {
     const int error = errno;
     return system_failure("join the multicast group " + to_string(*address), error);
   }

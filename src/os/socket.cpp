@@ -1,6 +1,7 @@
 #include "os/socket.hpp"
 
 #include <arpa/inet.h>
+#include <ifaddrs.h>
 #include <linux/filter.h>
 #include <linux/sockios.h>
 #include <netdb.h>
@@ -70,6 +71,17 @@ Outcome<Descriptor> bind_at(const wire::NetworkAddress& address, int type) {
     return system_failure("listen at " + to_string(address), error);
   }
   return socket;
+}
+
+Outcome<AgentSockets> open_on_card(const wire::NetworkAddress& address) {
+  auto streams = listen_at(address);
+  const auto bound = streams.and_then(local_address);
+  if (!bound) return tl::unexpected(bound.error());
+  return bind_at(*bound, SOCK_DGRAM).map([&](Descriptor datagrams) {
+    set_option(datagrams, SOL_SOCKET, SO_RCVBUF, datagram_buffer_bytes);
+    set_option(datagrams, SOL_SOCKET, SO_SNDBUF, datagram_buffer_bytes);
+    return AgentSockets{std::move(*streams), std::move(datagrams), *bound};
+  });
 }
 
 std::optional<std::size_t> moved(ssize_t result) {
@@ -195,6 +207,19 @@ Outcome<wire::NetworkAddress> remote_address(const Descriptor& socket) {
   return from_kernel(kernel);
 }
 
+std::vector<Interface> list_interfaces() {
+  std::vector<Interface> interfaces;
+  ifaddrs* list = nullptr;
+  if (::getifaddrs(&list) != 0) return interfaces;
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    const int family = entry->ifa_addr != nullptr ? entry->ifa_addr->sa_family : AF_UNSPEC;
+    if (family == AF_INET || family == AF_INET6)
+      interfaces.push_back({entry->ifa_name, from_kernel(entry->ifa_addr), entry->ifa_flags});
+  }
+  ::freeifaddrs(list);
+  return interfaces;
+}
+
 Outcome<Descriptor> reserve_port(const wire::NetworkAddress& host) {
   return bind_at(host, SOCK_STREAM);
 }
@@ -206,21 +231,26 @@ Outcome<Descriptor> listen_at(const wire::NetworkAddress& address) {
   return socket;
 }
 
-Outcome<AgentSockets> open_agent_sockets(const wire::NetworkAddress& address) {
-  // A free TCP port may be taken for UDP.
-  for (int tries_left = address.port == 0 ? 100 : 1;;) {
-    auto streams = listen_at(address);
-    if (!streams) return tl::unexpected(streams.error());
-    const auto bound = local_address(*streams);
-    if (!bound) return tl::unexpected(bound.error());
-    auto datagrams = bind_at(*bound, SOCK_DGRAM);
-    if (datagrams) {
-      set_option(*datagrams, SOL_SOCKET, SO_RCVBUF, datagram_buffer_bytes);
-      set_option(*datagrams, SOL_SOCKET, SO_SNDBUF, datagram_buffer_bytes);
-      return AgentSockets{std::move(*streams), std::move(*datagrams), *bound};
+Outcome<AgentSockets> open_agent_sockets(const wire::Cards& cards) {
+  // A free TCP port may be taken for UDP, or on another card.
+  for (int tries_left = cards.first().port == 0 ? 100 : 1;;) {
+    auto sockets = open_on_card(cards.first());
+    for (std::size_t card = 1; sockets && card < cards.size(); ++card) {
+      auto further = open_on_card({cards.addresses[card].host, sockets->address.port});
+      if (further)
+        sockets->further.push_back(std::move(*further));
+      else
+        sockets = std::move(further);
     }
-    if (--tries_left == 0) return tl::unexpected(datagrams.error());
+    if (sockets || --tries_left == 0) return sockets;
   }
+}
+
+wire::Cards cards_of(const AgentSockets& sockets) {
+  wire::Cards cards = local_address(sockets.streams).value_or(wire::NetworkAddress{});
+  for (const AgentSockets& further : sockets.further)
+    cards.addresses.at(++cards.further) = cards_of(further).first();
+  return cards;
 }
 
 Descriptor open_siding(const Descriptor& datagrams, std::uint32_t mark) {

@@ -9,7 +9,7 @@
 
 #include "base/descriptor.hpp"
 #include "base/time.hpp"
-#include "wire/identity.hpp"
+#include "wire/cards.hpp"
 
 namespace orrery::os {
 
@@ -40,6 +40,14 @@ Outcome<wire::NetworkAddress> source_towards(const wire::NetworkAddress& address
 /// Fails unless the socket is connected.
 Outcome<wire::NetworkAddress> remote_address(const Descriptor& socket);
 
+struct Interface {
+  std::string name;
+  wire::NetworkAddress address;
+  unsigned flags = 0;
+};
+/// An entry for each address of this host.
+std::vector<Interface> list_interfaces();
+
 /// Keeps a free port from everybody who asks for any. One who names it can still listen there.
 Outcome<Descriptor> reserve_port(const wire::NetworkAddress& host);
 /// Port 0 picks a free port.
@@ -50,14 +58,21 @@ struct AgentSockets {
   Descriptor streams;
   Descriptor datagrams;
   wire::NetworkAddress address;
+  std::vector<AgentSockets> further;  ///< Those of further cards, at the same port.
 };
-Outcome<AgentSockets> open_agent_sockets(const wire::NetworkAddress& address);
+Outcome<AgentSockets> open_agent_sockets(const wire::Cards& cards);
+wire::Cards cards_of(const AgentSockets& sockets);
 /// A second socket at the same port, to which the kernel steers the datagrams whose byte at `mark`
 /// is not 0. All go to the first again once it is closed, or if the kernel refuses, which leaves it
 /// empty.
 Descriptor open_siding(const Descriptor& datagrams, std::uint32_t mark);
 /// A datagram socket at any free port of the same host. Empty if the system refuses.
 Descriptor open_beside(const Descriptor& datagrams);
+
+struct Route {
+  wire::NetworkAddress from;  ///< A wildcard leaves it to the kernel.
+  wire::NetworkAddress to;
+};
 
 /// What the dialler is going to send.
 enum class Traffic : std::uint8_t { messages, slices };

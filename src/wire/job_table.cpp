@@ -12,6 +12,7 @@ struct Header {
   SharedSettings settings;
   EngineMap engines;
   Duration seated_over{};
+  std::uint64_t cards = 0;
 };
 
 bool is_possible(Duration age) {
@@ -105,20 +106,21 @@ std::vector<std::byte> JobTable::encode() const {
                       age,
                       settings,
                       engines,
-                      seated_over};
-  const ByteView agent_ids = std::as_bytes(std::span{machines});
-  const ByteView places = std::as_bytes(std::span{ranks});
-  std::vector<std::byte> bytes(sizeof(header) + agent_ids.size() + places.size());
-  copy_bytes(bytes.data(), bytes_of(header));
-  copy_bytes(bytes.data() + sizeof(header), agent_ids);
-  copy_bytes(bytes.data() + sizeof(header) + agent_ids.size(), places);
+                      seated_over,
+                      cards.size()};
+  std::vector<std::byte> bytes;
+  for (const ByteView part : {bytes_of(header), std::as_bytes(std::span{machines}),
+                              std::as_bytes(std::span{cards}), std::as_bytes(std::span{ranks})})
+    bytes.insert(bytes.end(), part.begin(), part.end());
   return bytes;
 }
 
 Outcome<JobTable> JobTable::decode(ByteView bytes) {
   const auto header = take<Header>(bytes);
   if (!header || header->machines == 0 || header->machines >= machine_limit ||
-      bytes.size() != header->machines * sizeof(AgentId) + header->ranks * sizeof(PeerId)) {
+      header->cards > header->machines ||
+      bytes.size() != header->machines * sizeof(AgentId) + header->cards * sizeof(Cards) +
+                          header->ranks * sizeof(PeerId)) {
     return failure("the job's table has the wrong length");
   }
   JobTable table{.age = header->age,
@@ -126,6 +128,7 @@ Outcome<JobTable> JobTable::decode(ByteView bytes) {
                  .seated_over = header->seated_over,
                  .engines = header->engines};
   while (table.machines.size() < header->machines) table.machines.push_back(*take<AgentId>(bytes));
+  while (table.cards.size() < header->cards) table.cards.push_back(*take<Cards>(bytes));
   while (const auto rank = take<PeerId>(bytes)) table.ranks.push_back(*rank);
   return check(table).map([&] { return std::move(table); });
 }

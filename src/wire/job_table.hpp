@@ -5,6 +5,7 @@
 
 #include "base/outcome.hpp"
 #include "base/secret.hpp"
+#include "wire/cards.hpp"
 #include "wire/core_layout.hpp"
 #include "wire/engine_map.hpp"
 
@@ -27,6 +28,8 @@ struct JobTable {
   /// those two, whatever the clocks have done.
   Duration seated_over{};
   EngineMap engines;
+  /// Of the machines that came to the meeting with more than one.
+  std::vector<Cards> cards;
 
   /// The table as the engines and their ranks know it, with an entry in `machines` for each engine.
   /// A further engine listens at the next port. Launchers use the table `by_machine`.
@@ -65,6 +68,7 @@ enum class AgentDescriptor : int {
 };
 
 /// Each further engine has its own of all but the plan and the owner, at so much higher numbers.
+/// Each further card of each engine then has its two sockets as if it were one more engine.
 inline constexpr int descriptors_per_engine = 5;
 /// Lists the agent's cores in the order of their ranks, with spaces between them. Engines divide
 /// them.
@@ -89,6 +93,7 @@ struct AgentPlan {
   std::uint8_t replaceable = 0;
   std::uint8_t wire_version =
       version;  ///< Here in every version. Before 7 it meant something else.
+  std::uint16_t further_cards = 0;
 };
 static_assert(Plain<AgentPlan>);
 

@@ -45,6 +45,16 @@ TEST(JobTable, AWitnessMakesUpForAnInformantThatIsBehind) {
   EXPECT_TRUE(seated(table, {1}).succeeds(missed));
 }
 
+TEST(JobTable, CardsTravelWithIt) {
+  JobTable table = table_of(2, 0s);
+  table.ranks.push_back({});
+  Cards& cards = table.cards.emplace_back();
+  cards.addresses[++cards.further] = {{9}, 7};
+  const JobTable copy = JobTable::decode(table.encode()).value();
+  EXPECT_EQ(copy.cards.at(0).all().back(), cards.addresses[1]);
+  EXPECT_EQ(copy.ranks, table.ranks);
+}
+
 TEST(JobTable, AWitnessFromAnotherJobIsIgnored) {
   JobTable other = table_of(2, 9s);
   for (AgentId& agent_id : other.machines) agent_id.job = 8;

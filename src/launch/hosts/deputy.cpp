@@ -27,10 +27,10 @@ Outcome<wire::NetworkAddress> choose_meeting_host(const std::string& listen) {
   connection >> came_by >> came_by >> came_by;
   for (const std::string& name : {listen, came_by}) {
     if (name.empty()) continue;
-    auto address = bootstrap::parse_listen_address(name);
+    auto address = bootstrap::parse_listen_address(name).map(&wire::Cards::first);
     if (address && !bootstrap::is_wildcard(*address) && !os::is_loopback(*address)) return address;
   }
-  return bootstrap::choose_listen_address(bootstrap::Reach::network);
+  return bootstrap::choose_listen_address(bootstrap::Reach::network).map(&wire::Cards::first);
 }
 
 void obey_orders(const Options& options, pid_t launcher, Descriptor& input) {

@@ -31,7 +31,7 @@ class Steward {
  public:
   explicit Steward(const Options& options) : options_(options), attempt_(options, own_.machine) {
     const std::string host = bootstrap::read_variable(rerun_variable::host).value();
-    meeting_point_ = or_exit(os::resolve(host).and_then(os::listen_at));
+    meeting_point_ = or_exit(os::resolve(host.substr(0, host.find(','))).and_then(os::listen_at));
     own_.meeting = or_exit(os::local_address(meeting_point_));
     // One that comes back may have been given other options, and must never found the job anew.
     if (options.rejoin.empty() && number_in(bootstrap::variable::restarted) == 0) {

@@ -33,28 +33,49 @@ BulkLanes::~BulkLanes() {
   board_.licensed_until = Instant::max();
 }
 
-std::optional<std::uint64_t> BulkLanes::send(wire::MachineId machine, const SliceEnd& source) {
+/// The one that would deliver half of the slice first, unless its lanes are all being dialled.
+std::size_t BulkLanes::choose_card(LaneSet& lanes, CardSet cards, std::uint64_t length) {
+  std::array<std::tuple<bool, bool, double>, wire::Cards::limit> ranks;
+  for (std::size_t card = 0; card < cards.size(); ++card) {
+    const auto is_on_card = [&](const auto& lane) { return lane->card == card; };
+    std::uint64_t queued = 0;
+    for (const auto& lane : lanes.opened())
+      if (is_on_card(lane))
+        queued += lane->backlog_bytes() + os::undelivered_bytes(lane->file()).value_or(0);
+    lanes.meters[card].sample(queued, Clock::now());
+    const bool is_dialled = std::ranges::any_of(lanes.outgoing, is_on_card) &&
+                            std::ranges::none_of(lanes.opened(), is_on_card);
+    ranks[card] = {!cards[card], is_dialled, lanes.meters[card].seconds_to_deliver(length / 2)};
+  }
+  return std::ranges::min_element(ranks) - ranks.begin();
+}
+
+std::optional<std::uint64_t> BulkLanes::send(wire::MachineId machine, const SliceEnd& source,
+                                             CardSet cards) {
   LaneSet& lanes = by_machine_[machine];
-  const bool idle = std::ranges::any_of(
-      lanes.opened(), [](const auto& lane) { return lane->backlog_bytes() == 0; });
-  const auto added = idle ? std::nullopt : add_lane(machine, source.job);
+  const std::size_t card = cards == 1 ? 0 : choose_card(lanes, cards, source.job.memory.length);
+  const bool idle = std::ranges::any_of(lanes.opened(), [&](const auto& lane) {
+    return lane->card == card && lane->backlog_bytes() == 0;
+  });
+  const auto added = idle ? std::nullopt : add_lane(machine, source.job, card);
   if (const std::span ready = lanes.opened(); ready.empty()) {
     lanes.early.push_back(source);
   } else {
     // Lent pages leave a lane's backlog at once, long before the other end has copied them. So
     // among equals, the lane that has rested longest is next, or one thread there would do it all.
-    const auto shortest = std::ranges::min_element(ready, {}, [](const auto& lane) {
-      return std::pair{lane->is_stuck(), lane->backlog_bytes()};
+    const auto shortest = std::ranges::min_element(ready, {}, [&](const auto& lane) {
+      return std::tuple{lane->is_stuck(), lane->card != card, lane->backlog_bytes()};
     });
     std::rotate(shortest, shortest + 1, ready.end());
     ready.back()->push(source);
+    lanes.meters[ready.back()->card].add(source.job.memory.length);
     lanes.timers.try_emplace(ready.back()->number());
   }
   return machine != self_ ? added : std::nullopt;
 }
 
-std::optional<std::uint64_t> BulkLanes::add_lane(wire::MachineId machine,
-                                                 const core::SliceJob& job) {
+std::optional<std::uint64_t> BulkLanes::add_lane(wire::MachineId machine, const core::SliceJob& job,
+                                                 std::size_t card) {
   std::vector<std::shared_ptr<SourceLane>>& lanes = by_machine_[machine].outgoing;
   const bool fast = cores_.has_many_to_borrow() || (cores_.layout() != wire::CoreLayout::unknown &&
                                                     job.memory.length >= fast_slice_bytes);
@@ -63,8 +84,8 @@ std::optional<std::uint64_t> BulkLanes::add_lane(wire::MachineId machine,
                                          [](const auto& entry) { return entry.second.is_lossy(); });
   const std::size_t useful =
       fast || lossy ? most_lanes : std::clamp<std::size_t>(job.lanes_due, least_lanes, most_lanes);
-  if (lanes.size() >= useful + std::ranges::count_if(lanes, &SourceLane::is_stuck))
-    return std::nullopt;
+  const auto counts = [&](const auto& lane) { return lane->card == card && !lane->is_stuck(); };
+  if (std::cmp_greater_equal(std::ranges::count_if(lanes, counts), useful)) return std::nullopt;
   // An idle eventfd is always writable, which lets a copy take its turns like any socket.
   Descriptor doorbell = machine == self_ ? take_doorbell() : Descriptor{};
   if (machine == self_ && !doorbell) return std::nullopt;
@@ -74,6 +95,7 @@ std::optional<std::uint64_t> BulkLanes::add_lane(wire::MachineId machine,
   } else {
     lanes.push_back(make_sending_(board_, machine, number, summing_for(machine)));
   }
+  lanes.back()->card = card;
   if (outward_ && machine != self_) lanes.back()->throttle(*outward_);
   add(lanes.back());
   if (machine == self_) open(by_machine_[machine], number, std::move(doorbell));
@@ -199,13 +221,14 @@ Duration BulkLanes::time_stuck_lanes(wire::MachineId machine, Duration elapsed) 
   return longest;
 }
 
-Duration BulkLanes::lanes_silent_for(wire::MachineId machine) const {
+void BulkLanes::visit_cards(wire::MachineId machine,
+                            absl::FunctionRef<void(std::size_t, Duration)> visit) {
   const auto found = by_machine_.find(machine);
-  Duration longest{};
-  if (found == by_machine_.end()) return longest;
-  for (const auto& [number, timer] : found->second.timers)
-    longest = std::max(longest, timer.silent_for());
-  return longest;
+  if (found == by_machine_.end()) return;
+  for (const auto& lane : found->second.outgoing) {
+    const auto timer = found->second.timers.find(lane->number());
+    visit(lane->card, timer != found->second.timers.end() ? timer->second.silent_for() : 0ns);
+  }
 }
 
 std::optional<wire::MachineId> BulkLanes::find_idle_machine(Instant now) const {

@@ -1,22 +1,27 @@
 // The bulk lanes and the threads that work them. Only the control thread calls in.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <memory>
 
+#include "net/bulk/card_meter.hpp"
 #include "net/bulk/copy_workers.hpp"
 #include "net/bulk/lane_watch.hpp"
 #include "net/bulk/offloads.hpp"
 #include "net/tcp/tcp_lanes.hpp"
 #include "os/send_progress.hpp"
+#include "wire/cards.hpp"
 #include "wire/engine_map.hpp"
 
 namespace orrery::net {
 
+using CardSet = std::bitset<wire::Cards::limit>;
+
 class BulkLanes {
  public:
   /// From one machine at a time. Any more are closed.
-  static constexpr std::size_t incoming_limit = 16;
+  static constexpr std::size_t incoming_limit = 8 * wire::Cards::limit;
 
   /// `checked` says whether all lanes to and from other machines carry checksums. Those between
   /// the engines of one agent cross no network, and have none.
@@ -39,11 +44,13 @@ class BulkLanes {
     inward_ = std::move(inward);
   }
 
-  /// Queues a slice. Returns the number of a new lane to be dialled, if no other was idle. No slice
-  /// is left to a lane that isn't open yet, as TCP repeats a lost dial only after a second.
-  std::optional<std::uint64_t> send(wire::MachineId machine, const SliceEnd& source);
+  /// Queues a slice on one of the cards. Returns a lane to be dialled, if none there was idle. No
+  /// slice is left to a lane that isn't open yet, as TCP repeats a lost dial only after a second.
+  std::optional<std::uint64_t> send(wire::MachineId machine, const SliceEnd& source,
+                                    CardSet cards = 1);
   /// Adds an idle lane, to be dialled. Nothing if there are as many as are of use for such slices.
-  std::optional<std::uint64_t> add_lane(wire::MachineId machine, const core::SliceJob& job);
+  std::optional<std::uint64_t> add_lane(wire::MachineId machine, const core::SliceJob& job,
+                                        std::size_t card = 0);
   /// Both ends of a lane have the same seed. See os::Handshake.
   void dialled(wire::MachineId machine, std::uint64_t lane, Descriptor socket, std::uint32_t seed);
   /// Forgets a lane that could not be dialled. False if no other is open or opening.
@@ -52,12 +59,14 @@ class BulkLanes {
   /// On return, no lane of that machine touches memory any more, except that of a stranded end.
   void disconnect(wire::MachineId machine);
   [[nodiscard]] bool is_open(std::uint64_t lane) { return find(lane) != nullptr; }
+  std::size_t card_of(std::uint64_t lane) { return find(lane)->card; }
   /// Of the open lanes to another machine.
   os::SendProgress send_progress(wire::MachineId machine);
   /// As in core::Network.
   std::uint64_t received_on_lanes(wire::MachineId machine);
   Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed);
-  [[nodiscard]] Duration lanes_silent_for(wire::MachineId machine) const;
+  /// Gives the card of each lane to that machine, and for how long the lane has been silent.
+  void visit_cards(wire::MachineId machine, absl::FunctionRef<void(std::size_t, Duration)> visit);
   /// Another machine whose lanes hold descriptors, and have carried nothing for a while.
   [[nodiscard]] std::optional<wire::MachineId> find_idle_machine(Instant now) const;
   /// The other machines that have lanes, or for which a slice has been expected.
@@ -87,10 +96,12 @@ class BulkLanes {
     /// By number, for the outgoing lanes that may have bytes to deliver.
     std::map<std::uint64_t, os::StuckTimer> timers;
     std::map<std::uint64_t, os::LossWatch> losses;  ///< By number.
+    std::array<CardMeter, wire::Cards::limit> meters;
     Instant used_at = Clock::now();
   };
 
   static void open(LaneSet& lanes, std::uint64_t number, Descriptor file, std::uint32_t seed = 0);
+  static std::size_t choose_card(LaneSet& lanes, CardSet cards, std::uint64_t length);
   Descriptor take_doorbell();
   Summing summing_for(wire::MachineId machine);
   void add(const std::shared_ptr<Lane>& lane);

@@ -151,6 +151,8 @@ class Lane {
   [[nodiscard]] virtual std::uint64_t received() const { return os::Flow::of(file_).received; }
   virtual void add_to(os::SendProgress& progress) const { progress.add(file_); }
 
+  std::size_t card = 0;  ///< By which a sending lane leaves this machine.
+
  protected:
   enum class Step : std::uint8_t { moved, waits, broke };
 

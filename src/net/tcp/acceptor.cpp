@@ -23,20 +23,26 @@ bool has_caller(const Descriptor& listener) {
 
 }  // namespace
 
-Acceptor::Acceptor(const Secret& secret, Incarnation self, Descriptor listener,
+Acceptor::Acceptor(const Secret& secret, Incarnation self, os::AgentSockets& sockets,
                    const os::Poller& poller)
-    : secret_(secret), self_(self), listener_(std::move(listener)), poller_(poller) {
-  poller_.watch(listener_, EPOLLIN, {os::Source::stream_listener});
+    : secret_(secret), self_(self), poller_(poller) {
+  listeners_.push_back(std::move(sockets.streams));
+  for (os::AgentSockets& card : sockets.further) listeners_.push_back(std::move(card.streams));
+  watch_listeners();
 }
 
-bool Acceptor::dial(const wire::NetworkAddress& address, const wire::Greeting& greeting,
-                    Errand errand) {
-  auto socket =
-      os::dial_from(address_, address, errand.lane ? os::Traffic::slices : os::Traffic::messages);
+void Acceptor::watch_listeners() {
+  for (std::size_t card = 0; card < listeners_.size(); ++card)
+    poller_.watch(listeners_[card], EPOLLIN, {os::Source::stream_listener, card});
+}
+
+bool Acceptor::dial(const os::Route& route, const wire::Greeting& greeting, Errand errand) {
+  auto socket = os::dial_from(route.from, route.to,
+                              errand.lane ? os::Traffic::slices : os::Traffic::messages);
   if (!socket) return false;
   if (errand.is_control()) os::set_keepalive(*socket, true);
   Greeter greeter{std::move(*socket), os::Handshake::as_dialler(secret_, greeting), errand};
-  if (errand.insists) greeter.insists_on = address;
+  if (errand.insists) greeter.insists_on = route;
   watch(++last_number_, greeter);
   dials_.emplace(last_number_, std::move(greeter));
   return true;
@@ -56,14 +62,15 @@ bool Acceptor::dial_is_unheard(wire::MachineId machine) const {
   });
 }
 
-void Acceptor::take_callers(Instant now) {
+void Acceptor::take_callers(std::size_t card, Instant now) {
+  const Descriptor& listener = listeners_[card];
   for (int count = 0; count < callers_per_round; ++count) {
-    Descriptor socket = os::accept_from(listener_);
+    Descriptor socket = os::accept_from(listener);
     // The kernel gives this error even if nobody is calling.
-    const bool out_of_descriptors = !socket && errno == EMFILE && has_caller(listener_);
+    const bool out_of_descriptors = !socket && errno == EMFILE && has_caller(listener);
     if (!socket && !out_of_descriptors) return;
     lacks_descriptor_ |= out_of_descriptors;
-    if (out_of_descriptors && callers_.empty()) return poller_.ignore(listener_);
+    if (out_of_descriptors && callers_.empty()) return poller_.ignore(listener);
     if (callers_.size() == caller_limit || out_of_descriptors) {
       callers_.erase(callers_.begin());
     }
@@ -96,8 +103,7 @@ std::optional<Acceptor::Ended> Acceptor::advance(std::uint64_t number) {
 }
 
 void Acceptor::tick(Instant now) {
-  if (std::exchange(lacks_descriptor_, false))
-    poller_.watch(listener_, EPOLLIN, {os::Source::stream_listener});
+  if (std::exchange(lacks_descriptor_, false)) watch_listeners();
   while (!callers_.empty() && now - callers_.begin()->second.started_at > caller_patience) {
     callers_.erase(callers_.begin());
   }
@@ -110,7 +116,7 @@ void Acceptor::insist(Instant now) {
   });
   for (auto& [number, first] : dials_) {
     if (!first.insists_on) continue;
-    auto socket = os::dial_from(address_, *first.insists_on);
+    auto socket = os::dial_from(first.insists_on->from, first.insists_on->to);
     if (!socket) continue;
     Greeter further{std::move(*socket), first.handshake, first.errand, now, std::nullopt, true};
     watch(++last_number_, further);

@@ -23,6 +23,7 @@ class Acceptor {
     /// If so, it is dialled again at each tick until one try is heard, and that one goes on.
     bool insists = false;
     bool is_direct = false;
+    std::size_t card = 0;
 
     [[nodiscard]] bool is_control() const { return !lane && !is_direct; }
   };
@@ -34,19 +35,19 @@ class Acceptor {
     std::uint32_t seed = 0;  ///< As in os::Handshake.
   };
 
-  Acceptor(const Secret& secret, Incarnation self, Descriptor listener, const os::Poller& poller);
+  /// It takes the sockets for streams.
+  Acceptor(const Secret& secret, Incarnation self, os::AgentSockets& sockets,
+           const os::Poller& poller);
 
-  /// Where it listens, and so where its dials come from.
-  [[nodiscard]] const wire::NetworkAddress& address() const { return address_; }
   /// False if it failed on the spot.
-  bool dial(const wire::NetworkAddress& address, const wire::Greeting& greeting, Errand errand);
+  bool dial(const os::Route& route, const wire::Greeting& greeting, Errand errand);
   void cancel_dials(wire::MachineId machine);
   /// Of the control connection, as in core::Network.
   [[nodiscard]] bool dial_is_unheard(wire::MachineId machine) const;
   /// Whether a caller has found no descriptor since the last tick. One that waits is tried then.
   [[nodiscard]] bool lacks_descriptor() const { return lacks_descriptor_; }
 
-  void take_callers(Instant now);
+  void take_callers(std::size_t card, Instant now);
   /// Something, if that ended the handshake. The socket is no longer watched then.
   std::optional<Ended> advance(std::uint64_t number);
   void tick(Instant now);
@@ -57,18 +58,18 @@ class Acceptor {
     os::Handshake handshake;
     std::optional<Errand> errand;
     Instant started_at;
-    std::optional<wire::NetworkAddress> insists_on;  ///< In the first try, while none is heard.
+    std::optional<os::Route> insists_on;  ///< In the first try, while none is heard.
     bool is_further_try = false;
   };
 
+  void watch_listeners();
   void insist(Instant now);
   void end_other_tries(std::uint64_t number, Greeter& heard);
   void watch(std::uint64_t number, const Greeter& greeter);
 
   Secret secret_;
   Incarnation self_;
-  Descriptor listener_;
-  wire::NetworkAddress address_ = os::local_address(listener_).value_or(wire::NetworkAddress{});
+  std::vector<Descriptor> listeners_;  ///< By card.
   const os::Poller& poller_;
   std::map<std::uint64_t, Greeter> dials_;
   std::map<std::uint64_t, Greeter> callers_;  ///< Oldest first.

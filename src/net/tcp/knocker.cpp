@@ -23,10 +23,10 @@ bool is_among_the_last(const Descriptor& socket) {
 
 }  // namespace
 
-void Knocker::knock(wire::MachineId machine, const core::Knock& knock) {
+void Knocker::knock(wire::MachineId machine, const os::Route& route, const core::Knock& knock) {
   const Instant now = Clock::now();
   if (tries_.size() >= most_tries || waits_for_agent(machine, now)) return;
-  auto socket = os::dial_from(from_, knock.address);
+  auto socket = os::dial_from(route.from, route.to);
   if (!socket || is_among_the_last(*socket)) return;
   os::abort_on_close(*socket);
   poller_.watch(*socket, EPOLLOUT, {os::Source::knock, ++last_number_});

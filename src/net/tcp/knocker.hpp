@@ -12,11 +12,10 @@ namespace orrery::net {
 
 class Knocker {
  public:
-  Knocker(const Secret& secret, const wire::NetworkAddress& from, const os::Poller& poller)
-      : secret_(secret), from_(from), poller_(poller) {}
+  Knocker(const Secret& secret, const os::Poller& poller) : secret_(secret), poller_(poller) {}
 
   /// These two are as in core::Network.
-  void knock(wire::MachineId machine, const core::Knock& knock);
+  void knock(wire::MachineId machine, const os::Route& route, const core::Knock& knock);
   std::optional<Instant> take_answer(wire::MachineId machine);
 
   void advance(std::uint64_t number, Instant now);
@@ -39,7 +38,6 @@ class Knocker {
   [[nodiscard]] bool waits_for_agent(wire::MachineId machine, Instant now) const;
 
   Secret secret_;
-  wire::NetworkAddress from_;
   const os::Poller& poller_;
   std::map<std::uint64_t, Try> tries_;
   std::map<wire::MachineId, Instant> answers_;

@@ -24,19 +24,22 @@ TcpNetwork::TcpNetwork(BackendConfig config, const os::Poller& poller)
     : settings_(config.settings),
       self_(config.self.machine),
       poller_(poller),
-      udp_(std::move(config.sockets.datagrams), config.secret, config.self),
-      acceptor_(config.secret, config.self.incarnation, std::move(config.sockets.streams), poller),
-      knocker_(config.secret, acceptor_.address(), poller),
+      cards_(os::cards_of(config.sockets)),
+      udp_(config.sockets, config.secret, config.self),
+      paths_(cards_, std::move(config.cards), udp_),
+      acceptor_(config.secret, config.self.incarnation, config.sockets, poller),
+      knocker_(config.secret, poller),
       replies_(poller),
       spare_(::eventfd(0, EFD_CLOEXEC)) {
-  poller_.watch(udp_.socket(), EPOLLIN, {os::Source::datagrams});
+  for (const Descriptor* socket : udp_.sockets())
+    poller_.watch(*socket, EPOLLIN, {os::Source::datagrams});
 }
 
 void TcpNetwork::attach(Listener& listener, Client& client, BulkLanes& lanes) {
   listener_ = &listener;
   client_ = &client;
   lanes_ = &lanes;
-  lanes.board().is_on_loopback = os::is_loopback(acceptor_.address());
+  lanes.board().is_on_loopback = os::is_loopback(cards_.first());
 }
 
 bool TcpNetwork::on_ready(os::Token token, std::uint32_t events, Instant now) {
@@ -45,9 +48,9 @@ bool TcpNetwork::on_ready(os::Token token, std::uint32_t events, Instant now) {
       on_control({static_cast<std::uint16_t>(token.number)}, events);
       return true;
     case os::Source::datagrams:
-      udp_.receive_urgent(now, [&](ByteView bytes) { take_datagram(now, bytes); });
+      udp_.receive_urgent(now, std::bind_front(&TcpNetwork::take_datagram, this, now));
       break;
-    case os::Source::stream_listener: acceptor_.take_callers(now); break;
+    case os::Source::stream_listener: acceptor_.take_callers(token.number, now); break;
     case os::Source::knock: knocker_.advance(token.number, now); break;
     case os::Source::reply: replies_.advance(token.number); break;
     default:
@@ -57,7 +60,8 @@ bool TcpNetwork::on_ready(os::Token token, std::uint32_t events, Instant now) {
 }
 
 void TcpNetwork::tick(Instant now) {
-  udp_.receive_all(now, [&](ByteView bytes) { take_datagram(now, bytes); });
+  udp_.receive_all(now, std::bind_front(&TcpNetwork::take_datagram, this, now));
+  paths_.tick(now);
   if (std::exchange(dial_lacked_descriptor_, false) || acceptor_.lacks_descriptor()) {
     free_descriptors(now);
   } else {
@@ -73,6 +77,24 @@ void TcpNetwork::tick(Instant now) {
     if (std::exchange(control.sent_since_tick, 0) >= busy_bytes)
       control.losses.sample(control.socket, os::Flow::of(control.socket));
   }
+}
+
+/// Lanes belong to their control connection, so all are replaced if one is on a failed card. Only
+/// the end that has chosen a connection's card judges it, so two that disagree can't go on forever.
+Duration TcpNetwork::time_stuck_lanes(wire::MachineId machine, Duration elapsed) {
+  const Duration longest = lanes_->time_stuck_lanes(machine, elapsed);
+  if (!paths_.are_several()) return longest;
+  Control& control = control_of(machine);
+  const wire::NetworkAddress agent = client_->address_of(machine);
+  paths_.note_stall(agent, control.card,
+                    control.timer.sample(os::Flow::of(control.socket), elapsed));
+  CardSet chosen = CardSet().set(control.card, control.is_dialled);
+  lanes_->visit_cards(machine, [&](std::size_t card, Duration stuck_for) {
+    chosen.set(card);
+    paths_.note_stall(agent, card, stuck_for);
+  });
+  if ((chosen & ~paths_.choose(agent, false).usable).any()) broken_.push_back(machine);
+  return longest;
 }
 
 /// Idle lanes end with their control connection, which is then replaced at no harm.
@@ -137,7 +159,7 @@ wire::Greeting TcpNetwork::with_settings(wire::Greeting greeting) const {
 /// A dial that fails only leaves the pair without its connection.
 void TcpNetwork::dial_directly(wire::MachineId machine, const wire::Greeting& greeting) {
   if (has_given_up_lanes()) return;
-  acceptor_.dial(client_->address_of(machine), with_settings(greeting),
+  acceptor_.dial(route_to(client_->address_of(machine)), with_settings(greeting),
                  {.machine = machine, .is_direct = true});
 }
 
@@ -164,7 +186,8 @@ void TcpNetwork::disconnect(wire::MachineId machine) {
 
 void TcpNetwork::knock(wire::MachineId machine, const core::Knock& knock) {
   if (ticks_without_descriptors_ > 0 || has_given_up_lanes()) return;
-  knocker_.knock(machine, {knock.address, with_settings(knock.greeting), knock.at, knock.patience});
+  knocker_.knock(machine, route_to(knock.address),
+                 {knock.address, with_settings(knock.greeting), knock.at, knock.patience});
 }
 
 bool TcpNetwork::large_packets_are_stuck(wire::MachineId machine) {
@@ -192,16 +215,22 @@ core::Carried TcpNetwork::carried_in_stream(wire::MachineId machine) {
 void TcpNetwork::open_lanes(wire::MachineId machine) {
   if (has_given_up_lanes()) return;
   const core::SliceJob largest{.memory = {.length = wire::slice_limit}};
+  const CardSet cards = paths_.choose(client_->address_of(machine)).usable;
   std::vector<std::uint64_t> lanes;
   // A lane that can't be dialled is forgotten at once, and would be added again without end.
-  while (const auto lane = lanes_->add_lane(machine, largest)) lanes.push_back(*lane);
+  for (std::size_t card = 0; card < cards.size(); ++card) {
+    if (!cards[card]) continue;
+    while (const auto lane = lanes_->add_lane(machine, largest, card)) lanes.push_back(*lane);
+  }
   for (const std::uint64_t lane : lanes) dial_lane(machine, lane);
 }
 
 void TcpNetwork::send_slice(wire::MachineId machine, const core::SliceJob& job) {
   client_->note_queued_slice();
   lanes_->note_use(machine);
-  if (const auto lane = lanes_->send(machine, client_->end_of(job))) dial_lane(machine, *lane);
+  const CardSet cards = paths_.choose(client_->address_of(machine)).usable;
+  if (const auto lane = lanes_->send(machine, client_->end_of(job), cards))
+    dial_lane(machine, *lane);
 }
 
 std::optional<core::Opening> TcpNetwork::expect_slice(wire::MachineId machine,
@@ -221,18 +250,21 @@ void TcpNetwork::forget_slice(wire::MachineId machine, wire::SliceId slice) {
 /// The engine's time must not be earlier than the datagram's sending. Or else the sender's clock
 /// would seem to be ahead: this agent would put the job's age forward, and its pong would make the
 /// sender think later that its own clock had stood still. On a crowded host that ends every lease.
-void TcpNetwork::take_datagram(Instant round, ByteView bytes) {
+void TcpNetwork::take_datagram(Instant round, std::size_t card, ByteView bytes) {
+  if (bytes.size() == sizeof(wire::CardProbe))
+    return paths_.receive(card, *take<wire::CardProbe>(bytes));
   client_->note_delay(Clock::now() - round);
   listener_->on_datagram(bytes);
 }
 
 void TcpNetwork::dial_lane(wire::MachineId machine, std::uint64_t lane) {
-  start_dial(client_->address_of(machine), client_->lane_greeting(machine), {machine, lane});
+  start_dial(client_->address_of(machine), client_->lane_greeting(machine),
+             {.machine = machine, .lane = lane, .card = lanes_->card_of(lane)});
 }
 
 void TcpNetwork::start_dial(const wire::NetworkAddress& address, const wire::Greeting& greeting,
                             Acceptor::Errand errand) {
-  if (acceptor_.dial(address, with_settings(greeting), errand)) return;
+  if (acceptor_.dial(paths_.route(address, errand.card), with_settings(greeting), errand)) return;
   const bool lacks_descriptor = errno == EMFILE || errno == ENFILE;
   if (can_do_without(errand)) return;
   dial_lacked_descriptor_ |= lacks_descriptor;
@@ -253,8 +285,12 @@ void TcpNetwork::install(wire::MachineId machine, Descriptor socket, std::uint32
                          Event::Kind origin) {
   if (origin == Event::Kind::accepted) seed = ~seed;
   poller_.watch(socket, EPOLLIN, {os::Source::control, machine.value});
+  const auto host = os::local_address(socket).value_or(cards_.first()).host;
+  const auto card = std::ranges::find(cards_.all(), host, &wire::NetworkAddress::host);
   control_of(machine) = {.socket = std::move(socket),
-                         .checks = settings_.checksum ? std::make_unique<Checks>(seed) : nullptr};
+                         .checks = settings_.checksum ? std::make_unique<Checks>(seed) : nullptr,
+                         .card = (card - cards_.all().begin()) % cards_.size(),
+                         .is_dialled = origin == Event::Kind::dialled};
   report(origin, machine);
 }
 

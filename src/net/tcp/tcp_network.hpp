@@ -8,8 +8,8 @@
 #include "net/tcp/acceptor.hpp"
 #include "net/tcp/checked_stream.hpp"
 #include "net/tcp/knocker.hpp"
+#include "net/tcp/paths.hpp"
 #include "net/tcp/replies.hpp"
-#include "net/tcp/udp_port.hpp"
 
 namespace orrery::net {
 
@@ -24,9 +24,14 @@ class TcpNetwork : public Backend {
   bool prepare_to_sleep() override { return !has_results(); }
   void advance(Instant now) override;
   void tick(Instant now) override;
-  [[nodiscard]] const Descriptor& datagram_descriptor() const override { return udp_.socket(); }
-  void divert_datagrams(UdpPort::Accept accept) override {
-    udp_.receive_urgent(Clock::now(), accept);
+  os::Route route_to(const wire::NetworkAddress& agent) override {
+    return paths_.route(agent, paths_.choose(agent).best);
+  }
+  [[nodiscard]] std::vector<const Descriptor*> datagram_sockets() const override {
+    return udp_.sockets();
+  }
+  void divert_datagrams(absl::FunctionRef<void(ByteView)> accept) override {
+    udp_.receive_urgent(Clock::now(), [&](std::size_t /*card*/, ByteView bytes) { accept(bytes); });
   }
 
   [[nodiscard]] core::NetworkProperties properties() const override {
@@ -34,13 +39,15 @@ class TcpNetwork : public Backend {
   }
 
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override {
-    udp_.send(address, datagram);
+    const std::size_t card = paths_.choose(address).best;
+    udp_.send(card, paths_.route(address, card).to, datagram);
   }
   void multicast(ByteView datagram) override { udp_.multicast(datagram); }
 
   void dial(wire::MachineId machine, const wire::NetworkAddress& address,
             const wire::Greeting& greeting, bool insists) override {
-    start_dial(address, greeting, {.machine = machine, .insists = insists});
+    start_dial(address, greeting,
+               {.machine = machine, .insists = insists, .card = paths_.choose(address).best});
   }
   void dial_directly(wire::MachineId machine, const wire::Greeting& greeting) override;
   std::size_t transmit(wire::MachineId machine, ByteView bytes) override;
@@ -91,11 +98,12 @@ class TcpNetwork : public Backend {
   std::uint64_t received_on_lanes(wire::MachineId machine) override {
     return lanes_->received_on_lanes(machine);
   }
-  Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed) override {
-    return lanes_->time_stuck_lanes(machine, elapsed);
-  }
+  Duration time_stuck_lanes(wire::MachineId machine, Duration elapsed) override;
   Duration lanes_silent_for(wire::MachineId machine) override {
-    return lanes_->lanes_silent_for(machine);
+    Duration longest{};
+    lanes_->visit_cards(machine,
+                        [&](auto /*card*/, Duration time) { longest = std::max(longest, time); });
+    return longest;
   }
 
  protected:
@@ -133,6 +141,9 @@ class TcpNetwork : public Backend {
     bool awaits_room = false;
     std::uint64_t sent_since_tick = 0;
     os::LossWatch losses;
+    std::size_t card = 0;
+    bool is_dialled = false;
+    os::StuckTimer timer;
   };
 
   [[nodiscard]] bool has_results() const {
@@ -143,7 +154,7 @@ class TcpNetwork : public Backend {
   void report(Event::Kind kind, wire::MachineId machine, std::uint64_t number = 0) {
     listener_->on_event({kind, machine, number});
   }
-  void take_datagram(Instant round, ByteView bytes);
+  void take_datagram(Instant round, std::size_t card, ByteView bytes);
   void dial_lane(wire::MachineId machine, std::uint64_t lane);
   bool can_do_without(const Acceptor::Errand& errand);
   void free_descriptors(Instant now);
@@ -159,7 +170,9 @@ class TcpNetwork : public Backend {
 
   const os::Poller& poller_;
   Listener* listener_ = nullptr;
+  const wire::Cards cards_;
   UdpPort udp_;
+  Paths paths_;
   Acceptor acceptor_;
   Knocker knocker_;
   Replies replies_;
