@@ -45,9 +45,11 @@ TEST_F(Allocations, NoneOnceWarm) {
   EXPECT_GT(allocations_in(1), 0) << "the provider's allocations are not being counted";
   EXPECT_EQ(allocations_in(4), 0) << "through the agent";
   // The pair's 16th message or read has its ring set up, and the first read in that ring one for
-  // the answers. Each happens once. The progress thread, whose allocations are not counted, may do
-  // a part of that.
-  EXPECT_LE(allocations_in(6), 2 * 8);
+  // the answers, with a record at each end. Each happens once, when the agent gets to it. The
+  // progress thread, whose allocations are not counted, may do a part of that.
+  constexpr std::size_t for_a_ring = 8;
+  constexpr std::size_t for_the_records = 3 + 2;
+  EXPECT_LE(allocations_in(1000), 2 * for_a_ring + for_the_records);
   EXPECT_EQ(allocations_in(200), 0) << "through the ring";
 }
 
