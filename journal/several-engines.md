@@ -1,7 +1,7 @@
 # Several engines in one agent
 
 **Decision.** An agent can run several whole engines as threads, each for a part of its ranks. To the core each is a machine, and to users they are one.
-`ORRERY_ENGINES` sets their number. **The default is still one.** Two take a quarter to a half off the heavy step at 2 x 16, but add about 10 ms to the ordinary one, and the gaps below touch the promises.
+`ORRERY_ENGINES` sets their number. **The default was one,** until [the gaps below were narrowed](engines-by-default.md). Two take a quarter to a half off the heavy step at 2 x 16, but add about 10 ms to the ordinary one, and the gaps below touch the promises.
 
 ## The problem
 

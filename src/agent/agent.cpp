@@ -1,5 +1,7 @@
 #include "agent/agent.hpp"
 
+#include <poll.h>
+
 #include <csignal>
 
 #include "agent/waking.hpp"
@@ -261,8 +263,8 @@ bool Agent::end_round(std::size_t commands) {
   if (network_.take_news_of_slices()) dispatch_lanes();
   // Commands that have only just come can wait for the next batch, but not those past a turn's end.
   const bool turn_was_cut = commands >= core::CommandBatch::most_pulls && sessions_.has_commands();
-  return network_.take_news_of_full_read() || network_.streams().unread_streams() > 0 ||
-         turn_was_cut || engine_.has_more_to_flush() || has_copies() || has_stalled_lanes() ||
+  return network_.take_news_of_full_read() || network_.unread_streams() > 0 || turn_was_cut ||
+         engine_.has_more_to_flush() || has_copies() || has_stalled_lanes() ||
          offloads_.need_tending();
 }
 
@@ -447,10 +449,10 @@ bool Agent::handle(std::span<const epoll_event> events) {
 
 /// Gives another batch to each stream whose last one left frames unread. False if there is none.
 bool Agent::resume_reading() {
-  const std::size_t streams = network_.streams().unread_streams();
+  const std::size_t streams = network_.unread_streams();
   for (std::size_t count = 0; count < streams; ++count) {
     advance_clock();
-    network_.streams().resume_reading();
+    network_.resume_reading();
     traffic_at_ = now_;
   }
   return streams > 0;
@@ -539,12 +541,21 @@ void Agent::watch_ranks_without_owner() {
   core::Endpoints& endpoints = engine_.endpoints();
   endpoints.for_each([&](const core::Endpoint& endpoint) {
     const wire::Slot slot = endpoint.id.slot;
-    if (!endpoint.session && (impatient || awaited_.is_gone(slot))) engine_.rank_exited({slot});
+    if (!endpoint.session && (impatient || is_gone(slot))) engine_.rank_exited({slot});
   });
   const bool expects_ranks = endpoints.count() > 0;
-  const bool was_needed =
-      sessions_.ever_attached() || endpoints.seats().size() > 0 || awaited_.is_gone({0});
+  const bool was_needed = sessions_.ever_attached() || endpoints.seats().size() > 0 || is_gone({0});
   if (sessions_.empty() && !expects_ranks && (was_needed || impatient)) finish();
+}
+
+bool Agent::is_gone(wire::Slot slot) const {
+  if (slot.value >= awaited_.size()) return false;
+  const pid_t process = awaited_[slot.value];
+  if (process <= 0) return process == wire::absent_process;
+  const auto handle = open_process(process);
+  if (!handle) return ::kill(process, 0) != 0 && errno == ESRCH;
+  pollfd ended{handle->get(), POLLIN, 0};
+  return ::poll(&ended, 1, 0) > 0;
 }
 
 void Agent::hear_owner(std::uint32_t events) {

@@ -1,7 +1,9 @@
 // An engine, given a clock, sockets, threads and ranks. A machine's agent has one or more of these.
 #pragma once
 
-#include "agent/awaited_ranks.hpp"
+#include <iterator>
+#include <sstream>
+
 #include "agent/batching.hpp"
 #include "agent/control_placement.hpp"
 #include "agent/control_threads.hpp"
@@ -18,6 +20,14 @@
 #include "agent/sessions.hpp"
 
 namespace orrery::agent {
+
+/// What the agent's starter has listed in that variable.
+template <typename Number>
+std::vector<Number> numbers_in(const char* variable) {
+  const char* text = std::getenv(variable);
+  std::istringstream words(text != nullptr ? text : "");
+  return {std::istream_iterator<Number>(words), std::istream_iterator<Number>()};
+}
 
 /// What an engine inherits, as wire::AgentDescriptor describes it.
 struct Inheritance {
@@ -85,6 +95,8 @@ class Agent final : core::Host {
   bool may_exit();
   [[nodiscard]] bool must_rejoin() const { return owner_ && !finished_ && engine_.must_rejoin(); }
   void watch_ranks_without_owner();
+  /// Whether the slot's rank is known never to attach, if it hasn't yet.
+  [[nodiscard]] bool is_gone(wire::Slot slot) const;
   void hear_owner(std::uint32_t events);
   /// The engine's clock stands still while the whole job is suspended.
   [[nodiscard]] Instant engine_time() const { return now_ - suspended_; }
@@ -165,7 +177,7 @@ class Agent final : core::Host {
   ipc::Cores cores_;
   /// It closes late, since the launcher takes that for the agent's end.
   const Descriptor owner_socket_;
-  AwaitedRanks awaited_;
+  const std::vector<pid_t> awaited_ = numbers_in<pid_t>(wire::rank_processes_variable);
   std::optional<LedgerFile> ledger_;
   Instant now_ = Clock::now();
   Duration suspended_{};
@@ -175,7 +187,7 @@ class Agent final : core::Host {
   std::unique_ptr<net::Backend> backend_;
   core::Engine engine_;
   Owner owner_;
-  EngineWarnings warnings_{engine_.directory().engines()};
+  EngineWarnings warnings_{engine_.directory().engines(), crew_};
   Instruments instruments_{settings_, poller_, engine_, crew_};
   Lenders lenders_;
   Sessions sessions_;

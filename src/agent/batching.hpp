@@ -14,9 +14,8 @@ namespace orrery::agent {
 
 class Batching {
  public:
-  Batching() = default;
   /// On a large machine more ranks share the cost of a round, so the periods are half as long.
-  explicit Batching(bool is_large_machine) : divisor_(is_large_machine ? 2 : 1) {}
+  explicit Batching(bool is_large_machine = false) : divisor_(is_large_machine ? 2 : 1) {}
 
   /// Takes the number of operations that were found since the thread last slept.
   void note_round(std::size_t operations) {
@@ -41,7 +40,7 @@ class Batching {
   static constexpr std::size_t most_counted = 128;
   static constexpr double weight_of_round = 0.25;
 
-  int divisor_ = 1;
+  int divisor_;
   double load_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include "base/error_deadline.hpp"
 #include "base/suspension.hpp"
 
 namespace orrery::agent {
@@ -34,6 +35,13 @@ Duration Crew::take_suspension(std::size_t engine) {
   const Duration news = orrery::take_suspension();
   for (Seat& seat : seats_) seat.suspension += news;
   return std::exchange(seats_[engine].suspension, {});
+}
+
+std::size_t Crew::number_loss(wire::MachineId engine) {
+  constexpr TimeLimit time_for_all_to_notice = at_least(5s);
+  const std::lock_guard lock(mutex_);
+  const Instant before = std::exchange(lost_at_[engines_.machine_of(engine)], Clock::now());
+  return engines_.further > 0 && Clock::now() - before < time_for_all_to_notice ? 0 : ++losses_;
 }
 
 void Crew::introduce(const Session& session) {

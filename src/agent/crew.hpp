@@ -27,6 +27,9 @@ class Crew {
   /// The sum of the suspensions that have ended since that engine last asked.
   Duration take_suspension(std::size_t engine);
 
+  /// Counts the loss of that engine's machine. It gives 0 if that has just been counted.
+  std::size_t number_loss(wire::MachineId engine);
+
   /// Lets the other engines' ranks have rings with that session.
   void introduce(const Session& session);
   /// As `Host::share_ring_end`. It never waits for a rank.
@@ -55,6 +58,8 @@ class Crew {
   core::Budgets budgets_;
   std::mutex mutex_;
   std::vector<Seat> seats_;
+  std::size_t losses_ = 0;
+  std::map<wire::MachineId, Instant> lost_at_;
   std::map<Incarnation, std::weak_ptr<PairFiles>> files_;
 };
 

@@ -1,9 +1,6 @@
 #include <fcntl.h>
 #include <poll.h>
 
-#include <iterator>
-#include <sstream>
-
 #include "agent/agent.hpp"
 #include "base/control_groups.hpp"
 
@@ -31,10 +28,8 @@ std::uint64_t default_pin_budget(const wire::JobTable& table, wire::MachineId ma
 /// Its ranks' part of the agent's cores, or an equal part of the spare ones.
 ipc::CoreSet cores_of_engine(const wire::JobTable& table, wire::CoreLayout layout,
                              std::size_t index) {
-  const char* text = std::getenv(wire::agent_cores_variable);
-  if (text == nullptr || layout == wire::CoreLayout::unknown) return {};
-  std::istringstream words(text);
-  const std::vector<std::size_t> all(std::istream_iterator<std::size_t>(words), {});
+  if (layout == wire::CoreLayout::unknown) return {};
+  const auto all = numbers_in<std::size_t>(wire::agent_cores_variable);
   const bool is_full = layout == wire::CoreLayout::full;
   const std::size_t whole =
       is_full ? table.ranks.size() / table.machines.size() : table.engines.per_machine();

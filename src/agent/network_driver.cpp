@@ -16,19 +16,56 @@ bool NetworkDriver::take_results() {
   return true;
 }
 
+/// Trimming after each read would have a burst allocate, and fault in, a buffer for every payload.
 void NetworkDriver::tick(Instant now) {
+  constexpr std::size_t idle_buffer_bytes = 32 * kibibyte;
   backend_->tick(now);
-  streams_.trim();
+  for (Stream& stream : streams_) stream.rest.trim(idle_buffer_bytes);
+}
+
+/// The engine may drop the connection while it reads, so the bytes are kept apart from the stream.
+ByteQueue& NetworkDriver::stream_buffer(wire::MachineId machine) {
+  reading_.clear();
+  reading_.append(stream_of(machine).rest.bytes());
+  return reading_;
+}
+
+void NetworkDriver::take_frames(wire::MachineId machine) {
+  const std::uint64_t serial = stream_of(machine).serial;
+  ByteView bytes = reading_.bytes();
+  if (stream_of(machine).awaits_hello) {
+    if (const auto hello = take<wire::Hello>(bytes)) {
+      stream_of(machine).awaits_hello = false;
+      engine_.answered(machine, *hello);
+    }
+  }
+  bytes = bytes.subspan(engine_.receive(machine, bytes));
+  Stream& stream = stream_of(machine);
+  if (stream.serial != serial) return;
+  stream.rest.clear();
+  stream.rest.append(bytes);
+  if (engine_.left_frames_unread() && !std::exchange(stream.has_unread_frames, true))
+    unread_.push_back(machine);
+}
+
+void NetworkDriver::resume_reading() {
+  const wire::MachineId machine = unread_.front();
+  unread_.pop_front();
+  if (!std::exchange(stream_of(machine).has_unread_frames, false)) return;
+  stream_buffer(machine);
+  take_frames(machine);
 }
 
 void NetworkDriver::on_event(const net::Event& event) {
   using Kind = net::Event::Kind;
   const wire::MachineId machine = event.machine;
   switch (event.kind) {
-    case Kind::dialled: return streams_.open(machine, true);
-    case Kind::accepted: return streams_.open(machine, false);
-    case Kind::closed: return streams_.close(machine);
-    case Kind::received: return streams_.take_frames(machine);
+    case Kind::dialled:
+    case Kind::accepted:
+    case Kind::closed:
+      stream_of(machine) = {.awaits_hello = event.kind == Kind::dialled, .serial = ++last_serial_};
+      return;
+    case Kind::received: return take_frames(machine);
     case Kind::writable: return engine_.writable(machine);
     case Kind::stream_damaged: return engine_.stream_was_damaged(machine);
     case Kind::lane_damaged: return engine_.lane_was_damaged(machine);

@@ -1,8 +1,9 @@
 // Runs a network backend in the agent's loop, and turns what it reports into the engine's events.
 #pragma once
 
+#include <deque>
+
 #include "agent/sessions.hpp"
-#include "agent/stream_reader.hpp"
 #include "net/backend.hpp"
 #include "net/bulk/bulk_lanes.hpp"
 
@@ -14,14 +15,15 @@ class NetworkDriver final : net::Listener, net::Client {
                 net::BulkLanes& bulk_lanes, Sessions& sessions);
 
   net::Backend& backend() { return *backend_; }
-  StreamReader& streams() { return streams_; }
+  /// How many streams have whole frames that the engine had no time for.
+  [[nodiscard]] std::size_t unread_streams() const { return unread_.size(); }
+  /// Offers the engine those of the next stream in turn.
+  void resume_reading();
 
   /// Passes on the backend's completions, and returns false if there were none.
   bool take_results();
   /// False if there are results or frames to take first.
-  [[nodiscard]] bool prepare_to_sleep() {
-    return backend_->prepare_to_sleep() && streams_.unread_streams() == 0;
-  }
+  [[nodiscard]] bool prepare_to_sleep() { return backend_->prepare_to_sleep() && unread_.empty(); }
   void tick(Instant now);
   /// Whether a slice has been given to a lane since the last call.
   bool take_news_of_slices() { return std::exchange(queued_slice_, false); }
@@ -32,11 +34,24 @@ class NetworkDriver final : net::Listener, net::Client {
   bool take_news_of_full_read() { return std::exchange(read_to_limit_, false); }
 
  private:
+  struct Stream {
+    ByteQueue rest;  ///< It holds the start of a frame, or the frames that are unread.
+    bool has_unread_frames = false;
+    bool awaits_hello = false;
+    std::uint64_t serial = 0;  ///< Tells whether the engine replaced the stream during a call.
+  };
+
+  Stream& stream_of(wire::MachineId machine) {
+    if (machine.value >= streams_.size()) streams_.resize(machine.value + 1);
+    return streams_[machine.value];
+  }
+
+  /// Offers the engine the buffer that `stream_buffer` has returned.
+  void take_frames(wire::MachineId machine);
+
   void on_event(const net::Event& event) override;
   void on_datagram(ByteView bytes) override { engine_.datagram(bytes); }
-  ByteQueue& stream_buffer(wire::MachineId machine) override {
-    return streams_.begin_reading(machine);
-  }
+  ByteQueue& stream_buffer(wire::MachineId machine) override;
 
   std::optional<Accepted> accept(const wire::Greeting& greeting) override;
   std::vector<std::byte> answer(wire::Purpose purpose) override;
@@ -55,7 +70,7 @@ class NetworkDriver final : net::Listener, net::Client {
   std::uint64_t page_changes(core::SessionId session, wire::Extent memory) override;
   net::SliceEnd end_of(const core::SliceJob& job) override;
   bool wants_bytes(wire::MachineId machine) override {
-    return !streams_.has_unread_frames(machine);
+    return !stream_of(machine).has_unread_frames;
   }
   void note_delay(Duration delay) override { engine_.note_delay(delay); }
   void note_full_read() override { read_to_limit_ = true; }
@@ -65,7 +80,10 @@ class NetworkDriver final : net::Listener, net::Client {
   core::Engine& engine_;
   net::BulkLanes& bulk_lanes_;
   Sessions& sessions_;
-  StreamReader streams_{engine_};
+  std::vector<Stream> streams_;  ///< By machine.
+  std::uint64_t last_serial_ = 0;
+  std::deque<wire::MachineId> unread_;  ///< Some may have been disconnected since.
+  ByteQueue reading_;
   bool queued_slice_ = false;
   bool began_slice_ = false;
   bool read_to_limit_ = false;

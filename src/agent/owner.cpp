@@ -29,20 +29,26 @@ bool Owner::send(const Packet& packet) {
   return os::send_some(socket_, bytes_of(packet), MSG_DONTWAIT) == sizeof(packet);
 }
 
+template <Plain Packet>
+void Owner::tell(const Packet& news, Packet& told) {
+  if (index_ == 0 && news != told && send(news)) told = news;
+}
+
 void Owner::tick(Instant now) {
   take_packets();
   tell_of_job_age(now);
   pulse(now);
   if (index_ > 0) return;
   if (!engine_.directory().self().agent_id.rejoined()) tell_of_rejoins();
-  tell_of_stop();
-  tell_of_team();
+  wire::StopOrder order = engine_.stop_order();
+  if (order.passed_on != 0 && engine_.stop_may_reach_more()) order.passed_on = 0;
+  tell(order, told_stop_);
+  tell(engine_.team_news(), told_team_news_);
 }
 
 void Owner::tell_of_ending() {
-  if (index_ > 0) return;
-  tell_of_team();
-  send(job_ending());
+  tell(engine_.team_news(), told_team_news_);
+  if (index_ == 0) send(job_ending());
 }
 
 wire::JobEnding Owner::job_ending() const {
@@ -68,23 +74,10 @@ void Owner::tell_of_rejoins() {
   }
 }
 
-void Owner::tell_of_stop() {
-  wire::StopOrder order = engine_.stop_order();
-  if (order.passed_on != 0 && engine_.stop_may_reach_more()) order.passed_on = 0;
-  if (order == told_stop_) return;
-  if (send(order)) told_stop_ = order;
-}
-
-void Owner::tell_of_team() {
-  const wire::TeamNews news = engine_.team_news();
-  if (news != told_team_news_ && send(news)) told_team_news_ = news;
-}
-
 void Owner::tell_of_ending_so_far() {
   wire::JobEnding ending = job_ending();
   ending.provisional = 1;
-  if (index_ > 0 || ending == told_ending_) return;
-  if (send(ending)) told_ending_ = ending;
+  tell(ending, told_ending_);
 }
 
 /// Pulses for an owner that is paused must not take the room of the last packet.

@@ -30,12 +30,12 @@ class Owner {
  private:
   template <Plain Packet>
   bool send(const Packet& packet);
+  template <Plain Packet>
+  void tell(const Packet& news, Packet& told);
   void take_packets();
   [[nodiscard]] wire::JobEnding job_ending() const;
   void tell_of_job_age(Instant now);
   void tell_of_rejoins();
-  void tell_of_stop();
-  void tell_of_team();
   void pulse(Instant now);
 
   const Descriptor& socket_;

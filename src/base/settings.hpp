@@ -24,9 +24,9 @@ struct Settings {
   std::uint64_t pinned_bytes = 2 * gibibyte;
   std::uint64_t allocator_bytes = 64 * gibibyte;
   std::uint64_t error_deadline = TimeLimit::usual_seconds;
-  /// Of each agent. Two take a quarter to a half off a heavy step of 16 ranks. It is one since they
-  /// slow the ordinary step by 2%, and since siblings don't yet share all that promises 4 and 5
-  /// need. Raise it where one engine is saturated. See journal/several-engines.md.
+  /// Of each agent. Unless it is set, there is one for every 16 ranks with cores of their own. Two
+  /// for 16 take 30% off what a heavy step adds, but slow the ordinary step by 2%. Raise it where
+  /// the engines are saturated. See journal/engines-by-default.md.
   std::uint64_t engines = 1;
   Protocol protocol = Protocol::automatic;
   /// Any other network is emulated, which shows how a program would fare on that link. It gains no

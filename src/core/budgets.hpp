@@ -21,12 +21,21 @@ class SharedCount : public std::atomic<std::uint64_t> {
   }
 };
 
+/// What is under way in one direction of the machine's port.
+struct PortLoad {
+  SharedCount transfers;
+  SharedCount bytes;
+};
+
 struct Budgets {
   SharedCount reserved_bytes;  ///< For regions.
   SharedCount claimed_bytes;   ///< Of those.
   SharedCount pinned_bytes;    ///< Those, and the chunks in the caches.
   SharedCount pinned_peak_bytes;
   SharedCount envelopes;  ///< With the reserves, and in whole blocks for each engine.
+  PortLoad incoming;
+  PortLoad collected;
+  PortLoad outgoing;
 };
 
 }  // namespace orrery::core

@@ -1,5 +1,7 @@
 #include "launch/job_plan.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <fstream>
 #include <thread>
@@ -65,10 +67,9 @@ Outcome<> read_settings(JobPlan& plan) {
   return Settings::from_environment().map([&](const Settings& settings) {
     plan.settings = SharedSettings::of(settings);
     plan.is_traced = !settings.trace_folder.empty();
-    // A card, real or emulated, has one engine.
-    const std::size_t wanted = settings.network == NetworkName::native ? settings.engines : 1;
-    plan.engines =
-        wire::EngineMap::dividing(1, plan.options.ranks_per_machine, wanted).per_machine();
+    // A card, real or emulated, has one engine. Where this gives 0, the layout decides.
+    plan.engines = bootstrap::read_variable("ORRERY_ENGINES") ? settings.engines : 0;
+    if (settings.network != NetworkName::native) plan.engines = 1;
   });
 }
 
@@ -162,6 +163,23 @@ std::filesystem::path name_folder() {
   return parent / fmt::format("orrery-{}-{:08x}", ::getpid(), random_value<std::uint32_t>());
 }
 
+/// journal/engines-by-default.md has the reasons for these numbers.
+std::size_t JobPlan::usual_engines() const {
+  constexpr std::size_t ranks_each = 16;
+  constexpr std::size_t most_in_job = 1024;
+  /// For a link and its lanes, with room for the ranks' own.
+  constexpr std::size_t files_per_link = 32;
+  // A firewall may pass no port but the one that has been named.
+  if (listen && listen->first().port != 0) return 1;
+  if (local_machines.empty() || local_machines.front().cores.own.empty()) return 1;
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  const std::size_t machines = std::max(options.machines, 1);
+  std::size_t count = std::min(options.ranks_per_machine / ranks_each, most_in_job / machines);
+  while (count * count * machines * files_per_link > files.rlim_max) --count;
+  return count;
+}
+
 bool JobPlan::listens_at_any_ipv4() const {
   return listen && os::is_ipv4(listen->first()) && bootstrap::is_wildcard(listen->first());
 }
@@ -194,6 +212,8 @@ tl::expected<JobPlan, Failure> JobPlan::from(const Options& options) {
                           .and_then([&] { return place_machines(plan); });
   if (!usable) return tl::unexpected(Failure{exit_status::bad_usage, usable.error()});
   if (!options.hosts.empty()) return plan;
+  const std::size_t wanted = plan.engines != 0 ? plan.engines : plan.usual_engines();
+  plan.engines = wire::EngineMap::dividing(1, options.ranks_per_machine, wanted).per_machine();
 
   const auto program = find_program_to_run(options.command[0]);
   if (!program) return tl::unexpected(program.error());

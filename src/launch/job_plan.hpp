@@ -81,6 +81,7 @@ struct JobPlan {
   [[nodiscard]] bool hosts_meeting() const {
     return !rejoins() && options.machine_index.value_or(0) == 0;
   }
+  [[nodiscard]] std::size_t usual_engines() const;
   [[nodiscard]] bool listens_at_any_ipv4() const;
   [[nodiscard]] const std::string& contact_name() const {
     return rejoins() ? options.rejoin : options.meet;

@@ -18,7 +18,8 @@ void EngineWarnings::tell_of_loss(wire::MachineId self, const core::Machine& mac
   const core::Link& link = machine.link;
   const bool is_news = link.wanted() || (machine.neighbour && link.is_unused());
   if (!is_news || !machine.has_live_members()) return;
-  if (++losses_ > always_told && !std::has_single_bit(losses_)) return;
+  const std::size_t loss = crew_.number_loss(machine.id);
+  if (loss == 0 || (loss > always_told && !std::has_single_bit(loss))) return;
   const auto ago = [&](Instant then) {
     return then > Instant{-1h} ? fmt::format("{} ms ago", (at.now - then) / 1ms) : "never";
   };
@@ -28,7 +29,7 @@ void EngineWarnings::tell_of_loss(wire::MachineId self, const core::Machine& mac
       "machine {} drops machine {} at {} (loss {}), as {}; last heartbeat: {}; last answered "
       "ping: {}, and {} since; stream: {}, stalled {} ms; own last pause: {} ms, {}{}",
       engines_.machine_of(self).value, engines_.machine_of(machine.id).value,
-      os::to_string(machine.agent_id.address), losses_, reasons.at(static_cast<std::size_t>(why)),
+      os::to_string(machine.agent_id.address), loss, reasons.at(static_cast<std::size_t>(why)),
       ago(machine.gossip.heard_at), ago(machine.gossip.answered_for), machine.lease.unanswered(),
       link.is_connected_or_parked() ? "connected" : "not connected", link.stall.age() / 1ms,
       (at.clock.woke_at() - at.clock.paused_at()) / 1ms, ago(at.clock.woke_at()),

@@ -1,13 +1,13 @@
 // Tells the user, once each, of the troubles that the engine has found and only a person can mend.
 #pragma once
 
-#include "core/engine.hpp"
+#include "agent/crew.hpp"
 
 namespace orrery::agent {
 
 class EngineWarnings {
  public:
-  explicit EngineWarnings(wire::EngineMap engines) : engines_(engines) {}
+  EngineWarnings(wire::EngineMap engines, Crew& crew) : engines_(engines), crew_(crew) {}
 
   void tick(const core::Engine& engine, wire::MachineId self);
   /// Gives the evidence, by which a person can tell a dead machine from a slow one. Past the first
@@ -17,7 +17,7 @@ class EngineWarnings {
 
  private:
   const wire::EngineMap engines_;
-  std::size_t losses_ = 0;
+  Crew& crew_;
   bool warned_of_successor_ = false;
   bool warned_of_doubt_ = false;
 };

@@ -25,10 +25,11 @@ bool PairOutlets::ask(Endpoint& sender, const wire::PairCommand& command) {
   if (!machine.link.wanted()) return false;
   const Ends ends{sender.id.slot, command.peer, command.ring};
   Outlet& outlet = outlets_[ends];
-  if (sender_of(ends, outlet) != &sender) outlet = {directory_.find(sender.id)->incarnation};
+  if (attached(ends.sender, outlet.sender) != &sender)
+    outlet = {directory_.find(sender.id)->incarnation};
   if (std::exchange(outlet.has_asked, true)) return false;
   outlet.sends = command.number;
-  write(ends, {.step = PairStep::ask, .capacity = command.bytes, .of_sender = outlet.sender});
+  write(ends, {.step = PairStep::ask, .bytes = command.bytes, .of_sender = outlet.sender});
   return true;
 }
 
@@ -44,11 +45,11 @@ void PairOutlets::receive(const Machine& machine, const wire::PairFrame& frame) 
   const auto found = outlets_.find(ends);
   if (found == outlets_.end() || found->second.sender != frame.of_sender) return;
   Outlet& outlet = found->second;
-  Endpoint* sender = sender_of(ends, outlet);
+  Endpoint* sender = attached(ends.sender, outlet.sender);
   if (sender == nullptr) return;
   wire::PairNotice notice{.event = PairEvent::granted,
                           .peer = ends.receiver,
-                          .capacity = static_cast<std::uint32_t>(frame.capacity),
+                          .capacity = static_cast<std::uint32_t>(frame.bytes),
                           .number = frame.number,
                           .incarnation = frame.of_receiver,
                           .ring = ends.ring};
@@ -72,7 +73,7 @@ void PairOutlets::note_link_lost(const Machine& machine) {
   absl::erase_if(outlets_, [&](const auto& entry) {
     const auto& [ends, outlet] = entry;
     if (ends.receiver.machine != machine.id) return false;
-    if (Endpoint* sender = sender_of(ends, outlet)) {
+    if (Endpoint* sender = attached(ends.sender, outlet.sender)) {
       for (const PairEvent event : {PairEvent::closed, PairEvent::refused}) {
         const wire::PairNotice notice{.event = event, .peer = ends.receiver, .ring = ends.ring};
         endpoints_.notify(*sender, notice, {}, false);
@@ -88,7 +89,7 @@ void PairOutlets::flush() {
     if (found == outlets_.end() || !found->second.has_ring) return true;
     if (!sender_.is_clear(ends.receiver)) return false;
     const Outlet& outlet = found->second;
-    Endpoint* sender = sender_of(ends, outlet);
+    Endpoint* sender = attached(ends.sender, outlet.sender);
     if (sender != nullptr && may_pair(*sender, ends.receiver))
       write(ends, {.step = PairStep::admit, .number = outlet.sends, .of_sender = outlet.sender});
     return true;
@@ -102,14 +103,15 @@ void PairOutlets::flush() {
 }
 
 void PairOutlets::tick() {
-  absl::erase_if(
-      outlets_, [&](const auto& entry) { return sender_of(entry.first, entry.second) == nullptr; });
+  absl::erase_if(outlets_, [&](const auto& entry) {
+    return attached(entry.first.sender, entry.second.sender) == nullptr;
+  });
 }
 
-Endpoint* PairOutlets::sender_of(Ends ends, const Outlet& outlet) {
-  Endpoint* sender = endpoints_.in(ends.sender);
-  const bool is_there = sender != nullptr && sender->session &&
-                        directory_.find(sender->id)->incarnation == outlet.sender;
+Endpoint* PairOutlets::attached(wire::Slot slot, Incarnation start) {
+  Endpoint* sender = endpoints_.in(slot);
+  const bool is_there =
+      sender != nullptr && sender->session && directory_.find(sender->id)->incarnation == start;
   return is_there ? sender : nullptr;
 }
 

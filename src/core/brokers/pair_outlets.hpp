@@ -19,6 +19,8 @@ class PairOutlets : EnginePart {
 
   /// Whether the endpoint may have a ring with that peer, as far as its own engine knows.
   bool may_pair(Endpoint& endpoint, wire::PeerId peer);
+  /// Null unless that start is attached to this engine.
+  Endpoint* attached(wire::Slot slot, Incarnation start);
   /// False if the request is refused at once.
   bool ask(Endpoint& sender, const wire::PairCommand& command);
   void wake(const Endpoint& sender, const wire::PairCommand& command) {
@@ -46,8 +48,6 @@ class PairOutlets : EnginePart {
     bool has_ring = false;
   };
 
-  /// Null unless that start is still attached.
-  Endpoint* sender_of(Ends ends, const Outlet& outlet);
   void write(Ends ends, wire::PairFrame frame);
 
   Sender& sender_;
