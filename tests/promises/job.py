@@ -686,7 +686,15 @@ class Job:
             self.notes.append(f"a drain found no end at the ranks {self.undrained(begin)}")
         self.long_drains += not empty_at or empty_at > since + 1.2e9
         self.drains.append((begin, now()))
-        self.note_lending(), self.note_engines()
+        self.note_lending(), self.note_engines(), self.note_rings()
+
+    def note_rings(self):
+        """Without threads a rank has a ring to and from each rank of its machine at most."""
+        for rank in range(len(self.machines) * self.per):
+            with contextlib.suppress(OSError):
+                rings = {line.split()[4] for line in open(f"/proc/{self.process_of(rank)}/maps") if "orrery-pair" in line}
+                print("RINGS", len(rings))
+                self.seen["ranks seen with rings for single contexts"] += len(rings) > 2 * self.per
 
     def note_engines(self):
         """Each engine listens at a port of its own."""

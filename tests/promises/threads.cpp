@@ -7,6 +7,7 @@
 #include <orrery/orrery.hpp>
 #include <vector>
 
+#include "burst.hpp"
 #include "record.hpp"
 
 using namespace orrery;
@@ -92,11 +93,20 @@ class Streamer {
       return values.begin()[shared() % values.size()];
     };
     const int size = group_.size();
-    partner_ = short((shared() % size + size - process_.self) % size);
+    const int self = process_.self, per = ranks_per_machine;
+    partner_ = short((shared() % size + size - self) % size);
+    if (shared() % 5 < 3) partner_ = short(self / per * per + per - 1 - self % per);
     at_once_ = one_of({1, 8, most_sends, most_sends});
     bytes_ = one_of({16, 64, KB, 8 * KB}), odd_ = one_of({0, 0, 2, 20}) / 100.;
     buffered_ = shared() % 4 == 0, reads_ = one_of({0, 0, 1, 8});
     next_plan_ = (number + 1) * 100 * ms;
+  }
+
+  // The first context has only what is short and plain, and the second a little of the rest.
+  u64 room() const { return context_ == 1 ? 8 * KB : longest; }
+  Tag tag_of(u64 id) const { return Tag(context_ == wildcard_context ? id % 3 : 0); }
+  bool takes_any_tag() const {
+    return context_ == wildcard_context || (context_ == 2 && chance(odd_));
   }
 
   void keep(Line& line, Request request, u64* data, Record entry) {
@@ -111,7 +121,7 @@ class Streamer {
     while (line.open.size() < standing_receives && now() > line.rest_until) {
       u64* const data = line.memory + line.posted++ % standing_receives * longest / 8;
       const Record entry{.post = now(), .kind = Receive, .context = context_, .peer = peer};
-      keep(line, group_.receive(Rank{peer}, context_ == 1 ? Tag(0) : any_tag, {data, longest}),
+      keep(line, group_.receive(Rank{peer}, takes_any_tag() ? any_tag : Tag(0), {data, room()}),
            data, entry);
     }
   }
@@ -122,9 +132,9 @@ class Streamer {
     for (u64 n = 0; n < at_once_ && line.open.size() < at_once_ && now() > line.rest_until; ++n) {
       const bool odd = chance(odd_), buffered = buffered_ && !odd && line.open.empty();
       const u64 id = first_id(process_.life, context_, partner_) + line.posted;
-      const u64 length = 16 + any_size((odd && line.posted % 8 == 0 ? longest : bytes_) - 16);
+      const u64 length = 16 + any_size((odd && line.posted % 8 == 0 ? room() : bytes_) - 16);
       u64* const data = line.memory + line.posted % most_sends * longest / 8;
-      const Tag tag(context_ == 1 ? 0 : id % 3);
+      const Tag tag = tag_of(id);
       fill(data, id, length);
       line.total->length = ++line.posted;
       Record entry{.post = now(), .id = id, .length = length, .kind = Send};
@@ -229,7 +239,7 @@ class Streamer {
   void verify_message(Record& entry, const Completion& got, u64* data) const {
     entry.id = data[0], entry.length = got.length;
     if (got.length < 16 || !intact(data, entry.id, got.length) ||
-        got.tag.value != (context_ == 1 ? 0 : entry.id % 3))
+        got.tag != tag_of(entry.id))
       entry.flags |= Corrupt;
     std::memset(data, guard, got.length);
   }
