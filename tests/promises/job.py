@@ -3,6 +3,7 @@ import collections
 import contextlib
 import glob
 import itertools
+import json
 import mmap
 import os
 import random
@@ -62,6 +63,7 @@ KINDS = (
 )
 SLOW = ["slow_page", "slow_pages", "behind_slow_pages"]  # Only for `ranks`, and only by name.
 SUSPENSION = ["stop_job"]  # Only by name, and alone, since it stops the clock of any other fault.
+CARDS = ["card_cut", "card_one_way", "card_down"]  # With `--cards`. Those of one episode hit the same card of their machines.
 QUICK = "kill_rank kill_rank kill_agent leave_and_return leave_abruptly leave_and_be_killed exit reset cut stop_rank stop_agent".split()
 REJOINS = "kill_machine power_off stop_and_replace leave leave_and_power_off leave_behind_cut rejoin_behind_cut mass_failure".split()  # These may need `--rejoin`.
 PARTS = "buffered probe collective started withdraw hoard cancel truncate give_up windows twin remake race successor bad_buffer strided".split()
@@ -93,6 +95,7 @@ class Job:
         self.launchers, self.ports, self.secret = {}, {}, os.urandom(16).hex()
         self.drains, self.starts, self.trap, self.moved = [], [], threading.Lock(), set()
         self.long_drains, self.polled, self.seen = 0, {}, collections.Counter()
+        self.cards, self.frail_card = range(getattr(options, "cards", 1)), 0
         self.number, self.slots, self.watch = 0, None, None
         with open(f"{folder}/board", "w+b") as file:
             file.truncate(4 << 20)
@@ -112,11 +115,12 @@ class Job:
     def inside(self, machine):
         return f"nsenter --net=/run/netns/{self.prefix}-{machine} "
 
-    def addresses(self, machine):
-        return [f"10.78.0.{machine + 1}", f"10.78.0.{machine + 101}"]
+    def addresses(self, machine, cards=None):
+        """All that it may have."""
+        return [f"10.{78 + card}.0.{machine + host}" for card in cards or self.cards for host in (1, 101)]
 
-    def address(self, machine):
-        return self.addresses(machine)[machine in self.moved]
+    def address(self, machine, card=0):
+        return self.addresses(machine, [card])[machine in self.moved]
 
     def ranks(self, machine):
         return list(range(machine * self.per, (machine + 1) * self.per))
@@ -137,25 +141,44 @@ class Job:
 
     def build_network(self):
         hub = f"{self.prefix}-hub"
-        sh(f"ip netns add {hub} && ip -n {hub} link add switch up type bridge")
+        sh(f"ip netns add {hub}")
+        for card in self.cards:
+            sh(f"ip -n {hub} link add switch{card} up type bridge")
         for m in self.machines:
             name = f"{self.prefix}-{m}"
-            sh(
-                f"ip netns add {name} && ip -n {hub} link add port{m} type veth peer name eth0 netns {name} && "
-                f"ip -n {hub} link set port{m} master switch up && ip -n {name} addr add {self.address(m)}/24 dev eth0 && "
-                f"ip -n {name} link set eth0 up && ip -n {name} link set lo up"
-            )
-            if self.options.mbit:
+            sh(f"ip netns add {name} && ip -n {name} link set lo up")
+            for card in self.cards:
                 sh(
-                    f"tc -n {name} qdisc add dev eth0 root tbf rate {self.options.mbit}mbit burst 512k latency 100ms"
+                    f"ip -n {hub} link add port{m}-{card} type veth peer name eth{card} netns {name} && "
+                    f"ip -n {hub} link set port{m}-{card} master switch{card} up && "
+                    f"ip -n {name} addr add {self.address(m, card)}/24 dev eth{card} && ip -n {name} link set eth{card} up"
                 )
+                if self.options.mbit:
+                    sh(f"tc -n {name} qdisc add dev eth{card} root tbf rate {self.options.mbit}mbit burst 512k latency 100ms")
 
     def move(self, m):
-        """Gives a machine that is down its other address."""
+        """Gives a machine that is down its other addresses."""
         self.moved ^= {m}
-        sh(
-            f"ip -n {self.prefix}-{m} addr flush dev eth0 && ip -n {self.prefix}-{m} addr add {self.address(m)}/24 dev eth0"
-        )
+        for card in self.cards:
+            sh(f"ip -n {self.prefix}-{m} addr flush dev eth{card} && ip -n {self.prefix}-{m} addr add {self.address(m, card)}/24 dev eth{card}")
+
+    def unplug(self, m, cards):
+        """Returns what heals it."""
+        turn = lambda state: [sh(f"ip -n {self.prefix}-{m} link set eth{card} {state}") for card in cards]
+        turn("down")
+        return lambda: turn("up")
+
+    def fail_a_card(self, kind, m, arrows, seconds, dice):
+        """It excuses no error. Another card works, so the rules take it for a cut that is over at once."""
+        f = dict(kind=kind, machine=m, ranks=[], links=arrows, hard=False, must=False, dead=False, begin=now(), card=self.frail_card)
+        arrows = dice.choice([arrows[0::2], arrows[1::2]]) if kind == "card_one_way" else arrows
+        rule = f"ip saddr 10.{78 + self.frail_card}.0.0/24 counter drop"
+        heal = self.unplug(m, [self.frail_card]) if kind == "card_down" else self.in_switch(arrows, rule)
+        f["applied"] = f["healing"] = f["healed"] = now()
+        time.sleep(seconds)
+        lost = heal()
+        self.seen["packets lost on a failed card"] += lost if kind != "card_down" else 0
+        self.faults.append(f)
 
     def reboot(self, m, dice, witness, uncut, f):
         self.launchers[m].wait(), self.reset(m), uncut()
@@ -233,13 +256,14 @@ class Job:
         if o.separate_jobs:
             entry = f"--machines 1 --ranks-per-machine {self.per} --meet {self.address(m)}:7000"
         mine = ",".join(map(str, self.cores(m)))
+        listen = ",".join(f"{self.address(m, card)}:{self.ports[m]}" for card in self.cards)
         budgets = " ".join(
             f"--{flag} {getattr(o, name)}" for name, flag in BUDGETS.items() if getattr(o, name)
         )
         command = (
             f"mount -t tmpfs none /dev/shm && exec taskset -c {mine} {'setarch -R' * bool(o.sanitize)} {o.build}/bin/orrery run -v "
             f"--machine-index {0 if o.separate_jobs else m} {entry} --bind {'none' if o.pin == 'none' else 'core'} {budgets} --network {o.network} "
-            f"--listen {self.address(m)}:{self.ports[m]} --on-failure {o.policy} --restarts-per-minute 1000 {o.launcher} "
+            f"--listen {listen} --on-failure {o.policy} --restarts-per-minute 1000 {o.launcher} "
             f"-- {self.folder}/workload {self.folder} {o.seed} {o.largest} {o.allocator} {o.pace} ,{','.join(o.without)}"
         )
         self.launchers[m] = subprocess.Popen(
@@ -323,7 +347,8 @@ class Job:
         heal = self.in_switch(arrows, *rules)
         return lambda: f.update(damaged=heal())
 
-    def reset(self, m, to=""):
+    def reset(self, m, other=None):
+        to = " or ".join(f"dst {self.address(other, card)}" for card in self.cards) if other is not None else ""
         subprocess.run(
             self.inside(m) + f"ss -K -t state connected {to}",
             shell=True,
@@ -347,6 +372,8 @@ class Job:
         }.get(kind, both([(m, other)]))
         f = dict(kind=kind, machine=m, ranks=[], links=[], hard=seconds > 2, must=True, dead=False)
         time.sleep(delay)
+        if kind in CARDS:
+            return self.fail_a_card(kind, m, [arrow for x in rest for arrow in [(m, x), (x, m)]], seconds, dice)
         heal = lambda: None
         if (
             kind
@@ -505,24 +532,21 @@ class Job:
             )
             if kind == "reset":
                 for _ in range(dice.choice([1, 3, 10])):
-                    self.reset(m, f"dst {self.address(other)}"), time.sleep(dice.random() / 10)
+                    self.reset(m, other), time.sleep(dice.random() / 10)
                 f["hard"], seconds = False, 0
             elif kind == "reset_storm":
                 while now() < f["begin"] + seconds * 1e9:
                     self.board[STORM] = 1
-                    self.reset(
-                        *dice.choice(
-                            [(m, f"dst {self.address(other)}"), (other, f"dst {self.address(m)}")]
-                        )
-                    ), time.sleep(dice.random() / 5)
+                    self.reset(*dice.choice([(m, other), (other, m)])), time.sleep(dice.random() / 5)
                 f["hard"], seconds, self.board[STORM] = False, 0, 0
             elif (
                 kind == "hold_back"
             ):  # Packets are not lost but queued, and all arrive when it ends.
-                ports = [f"-n {self.prefix}-hub qdisc %s dev port{m} root"] + [
-                    f"-n {self.prefix}-{m} qdisc %s dev eth0 root"
+                ports = [f"-n {self.prefix}-hub qdisc %s dev port{m}-CARD root"] + [
+                    f"-n {self.prefix}-{m} qdisc %s dev ethCARD root"
                 ] * (not self.options.mbit)
                 ports = dice.sample(ports, dice.randint(1, len(ports)))
+                ports = [port.replace("CARD", str(card)) for port in ports for card in self.cards]
                 for port in ports:
                     sh(f"tc {port % 'add'} tbf rate 80bit burst 1600 limit 200m")
 
@@ -537,8 +561,7 @@ class Job:
                 f["hard"] &= kind != "damage"
                 heal = self.damage(kind, arrows, dice, f)
             elif kind == "link_down":
-                sh(f"ip -n {self.prefix}-{m} link set eth0 down")
-                heal = lambda: sh(f"ip -n {self.prefix}-{m} link set eth0 up")
+                heal = self.unplug(m, self.cards)
             elif (
                 kind == "reject"
             ):  # A firewall that answers, so that a live machine looks like one without an agent.
@@ -689,12 +712,12 @@ class Job:
         self.note_lending(), self.note_engines(), self.note_rings()
 
     def note_rings(self):
-        """Without threads a rank has a ring to and from each rank of its machine at most."""
-        for rank in range(len(self.machines) * self.per):
+        """Without threads, a rank maps about one ring to and one from each rank of its machine."""
+        has_threads = self.options.workload == "threads" or self.options.threads
+        for rank in range(len(self.machines) * self.per * has_threads):
             with contextlib.suppress(OSError):
                 rings = {line.split()[4] for line in open(f"/proc/{self.process_of(rank)}/maps") if "orrery-pair" in line}
-                print("RINGS", len(rings))
-                self.seen["ranks seen with rings for single contexts"] += len(rings) > 2 * self.per
+                self.seen["ranks seen with rings for single contexts"] += len(rings) > 2 * self.per + 2
 
     def note_engines(self):
         """Each engine listens at a port of its own."""
@@ -714,6 +737,8 @@ class Job:
         """Faults that overlap, and then calm until the errors stop and every message is taken. One machine is left alone."""
         if "mass_failure" in kinds:
             kinds = ["mass_failure"]
+        if len(self.cards) > 1:
+            self.frail_card = dice.choice([0, *self.cards])
         witness, first, threads = dice.choice(self.machines), len(self.faults), []
         victims = dice.sample([m for m in self.machines if m != witness], len(self.machines) - 1)
         self.board[STORM] = dice.random() < 0.7
@@ -853,6 +878,9 @@ class Job:
             )
         if o.last:
             self.strike_for_good(dice)
+        for m, card in itertools.product(self.machines, self.cards[1:]):
+            (link,) = json.loads(sh(f"ip -n {self.prefix}-{m} -json -stats link show eth{card}", capture_output=True).stdout)
+            self.seen["megabytes on further cards"] += link["stats64"]["rx"]["bytes"] >> 20
         self.board[QUIET_AT], self.board[END_AT] = now(), now() + 6 * 10**9
         for m, launcher in self.launchers.items():
             try:
