@@ -145,8 +145,8 @@ class Player {
   void stream(MPI_Comm own, int thread) {
     constexpr int window = 32, room = 4 * KB;
     const int per = ranks_per_machine;
-    const int partner = thread != 0 ? self / per * per + per - 1 - self % per
-                                    : int((seed + size - self) % size);
+    const int partner =
+        thread != 0 ? self / per * per + per - 1 - self % per : int((seed + size - self) % size);
     std::vector<u64> out(window * room), in(window * room);
     const auto words = [](u64 number) {
       return int(2 + word(number, 0, 2) % 1009 * (number % 4096 < 64 ? 4 : 1) /

@@ -238,8 +238,7 @@ class Streamer {
 
   void verify_message(Record& entry, const Completion& got, u64* data) const {
     entry.id = data[0], entry.length = got.length;
-    if (got.length < 16 || !intact(data, entry.id, got.length) ||
-        got.tag != tag_of(entry.id))
+    if (got.length < 16 || !intact(data, entry.id, got.length) || got.tag != tag_of(entry.id))
       entry.flags |= Corrupt;
     std::memset(data, guard, got.length);
   }
