@@ -4,6 +4,7 @@
 #include "rank/memory/page_check.hpp"
 #include "rank/session/post_patience.hpp"
 #include "rank/session/session.hpp"
+#include "rank/session/wait_policy.hpp"
 
 namespace orrery::rank {
 
@@ -134,6 +135,7 @@ bool Session::wait_in_stripe(RequestState& request, const Deadline& deadline) {
   for (int looks = 1; request.waits_in_stripe && !request.finished(); ++looks) {
     if (!match_in_stripe(request.stripe)) break;
     if (request.finished() || deadline.immediate()) return request.finished();
+    if (sleeps_in_waits) break;
     spin_pause();
     if (looks % looks_at_stripe != 0) continue;
     if (!patience) patience.emplace(50us, waits_.layout());

@@ -13,6 +13,9 @@
 
 namespace orrery::rank {
 
+/// Whether the calling thread has called `sleep_in_waits`.
+inline constinit thread_local bool sleeps_in_waits = false;
+
 class WaitPolicy {
  public:
   enum class Move : std::uint8_t { spin, yield, sleep };

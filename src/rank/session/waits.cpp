@@ -29,8 +29,6 @@ bool try_to_yield(Duration waited) {
   return true;
 }
 
-constinit thread_local bool sleeps_in_waits = false;
-
 /// Tells the agent, for as long as it lives, that the calling thread doesn't need its core.
 class CoreOffer {
  public:
