@@ -36,11 +36,12 @@ void see_through(core::Awakening& awakening, net::Backend& backend, Duration beh
     }
     if (awakening.is_settled(now)) return;
     for (const wire::NetworkAddress& host : awakening.ask(Clock::now() - behind)) {
-      const os::Route route = backend.route_to(host);
-      if (auto call = os::dial_from(route.from, route.to)) {
-        os::abort_on_close(calls.emplace_back(host, std::move(*call)).second);
-      } else if (errno == EMFILE) {
-        awakening.note_host(host);  // This agent's shortage says nothing against that machine.
+      for (const os::Route& route : backend.routes_to(host)) {
+        if (auto call = os::dial_from(route.from, route.to)) {
+          os::abort_on_close(calls.emplace_back(host, std::move(*call)).second);
+        } else if (errno == EMFILE) {
+          awakening.note_host(host);  // This agent's shortage says nothing against that machine.
+        }
       }
     }
     std::ignore = os::await(*backend.datagram_sockets()[0], POLLIN, Clock::now() + look_interval);

@@ -36,11 +36,12 @@ class Backend : public core::Network {
   /// Comes at each tick of the engine.
   virtual void tick(Instant now) = 0;
 
-  /// The way that datagrams take to that agent at present.
-  virtual os::Route route_to(const wire::NetworkAddress& agent) = 0;
+  /// One for each card that may lead to that agent.
+  virtual std::vector<os::Route> routes_to(const wire::NetworkAddress& agent) = 0;
   /// One of these is readable while a datagram waits that should be answered at once.
   [[nodiscard]] virtual std::vector<const Descriptor*> datagram_sockets() const = 0;
-  /// Reads those datagrams, and tells the listener of nothing.
+  /// Reads those datagrams, and tells the listener of nothing. A card may have failed unseen, so
+  /// until the next tick, datagrams leave by all routes.
   virtual void divert_datagrams(absl::FunctionRef<void(ByteView)> accept) = 0;
 };
 

@@ -40,6 +40,19 @@ os::Route Paths::route(const wire::NetworkAddress& agent, std::size_t card) {
   return {own_.addresses[card], card == 0 ? agent : peer_at(agent).cards.addresses[card]};
 }
 
+std::vector<os::Route> Paths::routes(const wire::NetworkAddress& agent) {
+  std::vector<os::Route> all(are_several() ? paths_to(peer_at(agent)).size() : 1);
+  for (std::size_t card = 0; card < all.size(); ++card) all[card] = route(agent, card);
+  return all;
+}
+
+void Paths::send(const wire::NetworkAddress& agent, ByteView datagram) {
+  const std::size_t best = choose(agent).best;
+  if (!doubts_all_) return udp_.send(best, route(agent, best).to, datagram);
+  for (std::size_t card = 0; const os::Route& each : routes(agent))
+    udp_.send(card++, each.to, datagram);
+}
+
 void Paths::note_stall(const wire::NetworkAddress& agent, std::size_t card, Duration length) {
   Peer& peer = peer_at(agent);
   const Path& path = peer.paths[card];
@@ -61,6 +74,7 @@ void Paths::receive(std::size_t card, const wire::CardProbe& probe) {
 }
 
 void Paths::tick(Instant now) {
+  doubts_all_ = false;
   const Instant last_tick = std::exchange(now_, now);
   const auto is_heard = [&](const Path& path) { return path.heard_at == last_tick; };
   const Duration interval = peers_.size() > few_peers ? rare_probe_interval : probe_interval;

@@ -27,6 +27,11 @@ class Paths {
   /// Traffic to that agent has its paths probed.
   Choice choose(const wire::NetworkAddress& agent, bool has_traffic = true);
   os::Route route(const wire::NetworkAddress& agent, std::size_t card);
+  /// By card.
+  std::vector<os::Route> routes(const wire::NetworkAddress& agent);
+  /// Sends it on the best path, or on all from `doubt_all` until the next tick.
+  void send(const wire::NetworkAddress& agent, ByteView datagram);
+  void doubt_all() { doubts_all_ = true; }
   /// A connection on that card has delivered nothing for so long. If probes have passed all the
   /// while, the path drops what is larger, and is left alone for a time.
   void note_stall(const wire::NetworkAddress& agent, std::size_t card, Duration length);
@@ -58,6 +63,7 @@ class Paths {
   std::map<std::pair<decltype(wire::NetworkAddress::host), std::uint16_t>, Peer> peers_;
   Instant now_ = Clock::now();
   CardSet warned_;
+  bool doubts_all_ = false;
 };
 
 }  // namespace orrery::net

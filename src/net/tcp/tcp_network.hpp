@@ -24,13 +24,14 @@ class TcpNetwork : public Backend {
   bool prepare_to_sleep() override { return !has_results(); }
   void advance(Instant now) override;
   void tick(Instant now) override;
-  os::Route route_to(const wire::NetworkAddress& agent) override {
-    return paths_.route(agent, paths_.choose(agent).best);
+  std::vector<os::Route> routes_to(const wire::NetworkAddress& agent) override {
+    return paths_.routes(agent);
   }
   [[nodiscard]] std::vector<const Descriptor*> datagram_sockets() const override {
     return udp_.sockets();
   }
   void divert_datagrams(absl::FunctionRef<void(ByteView)> accept) override {
+    paths_.doubt_all();
     udp_.receive_urgent(Clock::now(), [&](std::size_t /*card*/, ByteView bytes) { accept(bytes); });
   }
 
@@ -39,8 +40,7 @@ class TcpNetwork : public Backend {
   }
 
   void send_datagram(const wire::NetworkAddress& address, ByteView datagram) override {
-    const std::size_t card = paths_.choose(address).best;
-    udp_.send(card, paths_.route(address, card).to, datagram);
+    paths_.send(address, datagram);
   }
   void multicast(ByteView datagram) override { udp_.multicast(datagram); }
 
@@ -155,6 +155,9 @@ class TcpNetwork : public Backend {
     listener_->on_event({kind, machine, number});
   }
   void take_datagram(Instant round, std::size_t card, ByteView bytes);
+  os::Route route_to(const wire::NetworkAddress& agent) {
+    return paths_.route(agent, paths_.choose(agent).best);
+  }
   void dial_lane(wire::MachineId machine, std::uint64_t lane);
   bool can_do_without(const Acceptor::Errand& errand);
   void free_descriptors(Instant now);

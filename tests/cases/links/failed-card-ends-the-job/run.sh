@@ -4,10 +4,8 @@
 . "$(dirname "$0")/../../lib.sh"
 native traffic.cpp
 hosts 2
-on hub ip link add switch1 up type bridge
+second_cards 2
 for m in 0 1; do
-  on hub ip link add "second$m" up master switch1 type veth peer name eth1 netns "$net-$m" &&
-    on $m sh -ec "ip address add 10.79.0.$((m + 1))/24 dev eth1; ip link set eth1 up" || cannot "no second card"
   for card in eth0 eth1; do on $m tc qdisc add dev $card root tbf rate 200mbit burst 64kb latency 20ms || lacks "tbf"; done
 done
 
