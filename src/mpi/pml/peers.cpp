@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/time.hpp"
+#include "orrery/passing_look.hpp"
 
 namespace orrery::mpi::pml {
 namespace {
@@ -48,6 +49,7 @@ Peers::Peers(const Endpoint& endpoint, Group world)
 }
 
 Peers::News Peers::take_news(std::vector<Loss> adopted) {
+  const PassingLook look;
   News news;
   while (!outgoing_.empty() && outgoing_.front().send.test()) outgoing_.pop_front();
   send_notices();

@@ -1,5 +1,7 @@
 #include "mpi/pml/waiter.hpp"
 
+#include "orrery/passing_look.hpp"
+
 namespace orrery::mpi::pml {
 namespace {
 
@@ -44,6 +46,7 @@ void Waiter::take_turn(Source source, Transfer* only) {
     if (outcome == Messenger::Turn::fruitful) return;
     if (outcome == Messenger::Turn::fruitless) waited_ += turn;
   }
+  const PassingLook look;
   opal_progress();
   windows_are_busy_ = windows != nullptr && windows->activity() != activity;
 }

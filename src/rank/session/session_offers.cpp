@@ -107,7 +107,7 @@ std::optional<PairOffer> Session::negotiate(Lock& held, const Intent& intent,
   const Duration patience =
       PairSender::patience_with_offer(copied) + (has_threads ? patience_with_threads : 0us);
   // A long burst of offers would otherwise pass for compute.
-  const absl::Cleanup count_wait = [start = has_threads ? Clock::now() : Instant{}] {
+  const absl::Cleanup count_wait = [start = test_policy.overlaps() ? Instant{} : Clock::now()] {
     if (start != Instant{}) test_policy.note_wait(start, Clock::now());
   };
   PostPatience for_answer(patience, waits_.layout());

@@ -30,7 +30,9 @@ class TestPolicy {
   }
   /// The thread has been off its core, which is no compute.
   void note_absence(Instant until) { left_at_ = until; }
+  void forget_tests() { has_tested_ = false; }
 
+  [[nodiscard]] bool has_tested() const { return has_tested_; }
   /// Whether it has lately spent a fifth of its time in long stretches without a call.
   [[nodiscard]] bool overlaps() const { return left_at_ < overlaps_until_; }
   /// One pass over some requests is over before this turns true.
@@ -70,6 +72,6 @@ class TestPolicy {
 };
 
 /// The calling thread's.
-inline constinit thread_local TestPolicy test_policy;
+[[gnu::tls_model("initial-exec")]] inline constinit thread_local TestPolicy test_policy;
 
 }  // namespace orrery::rank

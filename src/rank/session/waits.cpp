@@ -3,8 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/epoll.h>
 
+#include "orrery/passing_look.hpp"
 #include "rank/session/region_owner.hpp"
-#include "rank/session/test_policy.hpp"
 #include "rank/session/wait_policy.hpp"
 
 namespace orrery::rank {
@@ -132,10 +132,6 @@ bool Waits::give_way(const std::function<bool()>& holds, Instant now) {
   return true;
 }
 
-bool Waits::thread_overlaps() {
-  return test_policy.overlaps();
-}
-
 void Waits::pause() {
   const Instant now = Clock::now();
   channel_.note_test(now);
@@ -216,4 +212,10 @@ void Waits::sleep_unless(const std::function<bool()>& holds, Duration nap, bool 
 
 void orrery::sleep_in_waits() {
   rank::sleeps_in_waits = true;
+}
+
+orrery::PassingLook::PassingLook() : had_tested_(rank::test_policy.has_tested()) {}
+
+orrery::PassingLook::~PassingLook() {
+  if (!had_tested_) rank::test_policy.forget_tests();
 }

@@ -7,6 +7,7 @@
 #include "rank/session/attachment.hpp"
 #include "rank/session/core_loan.hpp"
 #include "rank/session/progress_engine.hpp"
+#include "rank/session/test_policy.hpp"
 #include "rank/session/wait_meter.hpp"
 #include "rank/session/wait_tracer.hpp"
 
@@ -33,13 +34,15 @@ class Waits : SessionParts {
              condition();
     };
     if (!progress_.has_burst_ended() && !(deadline.immediate() && condition()))
-      progress_.end_burst(deadline.immediate() && thread_overlaps());
+      progress_.end_burst(deadline.immediate() && test_policy.overlaps());
     if (deadline.immediate()) {
       wait_meter_.begin_test();
       const bool has_held = test(std::cref(holds));
       wait_meter_.end_test(has_held);
       return has_held;
     }
+    // A run of waits that all end within the quick looks must not pass for compute.
+    if (test_policy.has_tested()) test_policy.note_wait(Clock::now(), Clock::now());
     const Instant traced_since = wait_tracer_.begin_wait();
     // A neighbour's answer takes less time than telling the agent of the wait would add to it.
     // But the progress thread must know at once that a collective is looked after.
@@ -69,8 +72,6 @@ class Waits : SessionParts {
   /// They take about 2 us.
   static constexpr int quick_looks = 64;
 
-  /// Whether the calling thread is likely to compute for long, whatever it has posted.
-  static bool thread_overlaps();
   void begin_waiting() {
     waiting_threads_.fetch_add(1, std::memory_order_relaxed);
     channel_.is_waiting.store(1, std::memory_order_relaxed);
