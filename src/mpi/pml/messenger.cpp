@@ -297,11 +297,13 @@ Messenger::Turn Messenger::wait(Transfer* only, Timeout timeout) {
 }
 
 /// That loop serves one thread at a time. It still runs in each tick, for the work of others.
+bool Messenger::needs_progress_loop() const {
+  return step_has_ended_ || must_watch_all() || companion != nullptr ||
+         coarse_now() != progress_made_at_.load();
+}
+
 bool Messenger::test(Transfer& transfer) {
-  if (step_has_ended_ || must_watch_all() || companion != nullptr ||
-      coarse_now() != progress_made_at_.load()) {
-    return false;
-  }
+  if (needs_progress_loop()) return false;
   attend(transfer, {});
   return true;
 }

@@ -63,7 +63,9 @@ class Messenger {
   [[nodiscard]] bool must_poll(const Transfer* only = nullptr) const {
     return lock_.was_contended() && (only == nullptr || must_watch_all());
   }
-  /// For a program with threads. False if Open MPI's progress loop should be called instead.
+  /// Whether a call that has found nothing has to run Open MPI's progress loop.
+  [[nodiscard]] bool needs_progress_loop() const;
+  /// False if that loop should be called instead.
   bool test(Transfer& transfer);
   /// Whether the program has ever freed an unfinished receive that must be unpacked. Nobody waits
   /// for that, so from then on no `wait` overlooks a transfer.

@@ -69,7 +69,7 @@ int look(const Probe& probe, Request* standing, int* found) {
     return OMPI_SUCCESS;
   }
   if (finds_nothing(message.error().cause, probe, standing != nullptr)) {
-    opal_progress();
+    if (Messenger::instance->needs_progress_loop()) opal_progress();
     return OMPI_SUCCESS;
   }
   Messenger::instance->note_report(probe.comm, probe.from, probe.tag);

@@ -258,7 +258,7 @@ bool mend_waits_on_own_transports() {
 bool take_over_waits() {
   own = ompi_request_functions;
   ompi_request_wait = wait;
-  if (opal_using_threads()) ompi_request_test = test;
+  ompi_request_test = test;
   ompi_request_wait_any = wait_for_one;
   ompi_request_wait_some = wait_for_some;
   ompi_request_wait_all = wait_all;

@@ -19,7 +19,7 @@ constexpr unsigned tests_per_look = 16;
 constexpr Duration longest_test_interval = 2us;
 
 bool is_main_thread() {
-  constinit thread_local std::optional<bool> is_main;
+  [[gnu::tls_model("initial-exec")]] constinit thread_local std::optional<bool> is_main;
   if (!is_main) is_main = ::gettid() == ::getpid();
   return *is_main;
 }
@@ -42,9 +42,10 @@ void WaitMeter::begin_at(Instant now) {
   cpu_before_ = thread_cpu_time();
 }
 
-void WaitMeter::end(bool has_held) {
+void WaitMeter::end(bool has_held, Instant now) {
   if (!is_main_thread() || !std::exchange(is_waiting_, false)) return;
-  ended_at_ = Clock::now();
+  // A sample of the CPU time has taken a system call since the caller's reading.
+  ended_at_ = now == Instant{} || sampled_since_ != Instant{} ? Clock::now() : now;
   account_.end(ended_at_);
   if (has_held) ipc::WaitAccount::add(account_.waits, 1);
   if (sampled_since_ == Instant{}) return;
@@ -52,16 +53,18 @@ void WaitMeter::end(bool has_held) {
   ipc::WaitAccount::add(account_.sampled, (ended_at_ - std::exchange(sampled_since_, {})) / 1ns);
 }
 
-void WaitMeter::resume() {
-  if (!is_main_thread()) return;
-  if (Clock::now() - ended_at_ < longest_test_interval) return begin_at(ended_at_);
-  may_be_polling_.store(false, std::memory_order_relaxed);
+Instant WaitMeter::resume() {
+  if (!is_main_thread()) return {};
+  const Instant now = Clock::now();
+  now - ended_at_ < longest_test_interval ? begin_at(ended_at_)
+                                          : may_be_polling_.store(false, std::memory_order_relaxed);
+  return now;
 }
 
-void WaitMeter::note_test(bool has_held) {
+void WaitMeter::note_test(bool has_held, Instant now) {
   if (!is_main_thread()) return;
   if (is_waiting_) {
-    end(has_held);
+    end(has_held, now);
   } else if (++failed_tests_ % tests_per_look == 0) {
     ended_at_ = Clock::now();
   } else {

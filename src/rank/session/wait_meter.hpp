@@ -13,19 +13,20 @@ class WaitMeter {
   explicit WaitMeter(ipc::WaitAccount& account) : account_(account) {}
 
   void begin();
-  void end(bool has_held);
-  /// A thread that tests again as soon as a test has failed is waiting too.
-  void begin_test() {
-    if (may_be_polling_.load(std::memory_order_relaxed)) resume();
+  /// `now` is zero if the caller hasn't read the clock, here and below.
+  void end(bool has_held, Instant now = {});
+  /// A thread that tests again as soon as a test has failed is waiting too. Returns `now`.
+  Instant begin_test() {
+    return may_be_polling_.load(std::memory_order_relaxed) ? resume() : Instant{};
   }
-  void end_test(bool has_held) {
-    if (!has_held || may_be_polling_.load(std::memory_order_relaxed)) note_test(has_held);
+  void end_test(bool has_held, Instant now = {}) {
+    if (!has_held || may_be_polling_.load(std::memory_order_relaxed)) note_test(has_held, now);
   }
 
  private:
   void begin_at(Instant now);
-  void resume();
-  void note_test(bool has_held);
+  Instant resume();
+  void note_test(bool has_held, Instant now);
 
   ipc::WaitAccount& account_;
   bool is_waiting_ = false;

@@ -96,20 +96,30 @@ bool Waits::spin_then_sleep(const std::function<bool()>& holds, const Deadline& 
   return holds();
 }
 
+/// The clock costs more than all else in a test that finds nothing, so that reads it only once.
 bool Waits::test(const std::function<bool()>& holds) {
-  if (holds()) {
+  Instant now = wait_meter_.begin_test();
+  bool has_held = holds();
+  if (has_held) {
     test_policy.note_hit();
-    return true;
+  } else {
+    if (now == Instant{} || reports_.sockets().is_in_use()) now = Clock::now();
+    if (follow_miss(holds, now)) {
+      test_policy.note_absence(now = Clock::now());
+      has_held = holds();
+    }
   }
-  const Instant now = Clock::now();
+  wait_meter_.end_test(has_held, has_held ? Instant{} : now);
+  return has_held;
+}
+
+bool Waits::follow_miss(const std::function<bool()>& holds, Instant now) {
   test_policy.note_miss(now);
   if (!test_policy.may_lend()) return false;
   progress_.note_end_of_burst(false);
   if (layout() == wire::CoreLayout::spare) return false;
   channel_.note_test(now);
-  if (!serve_agent(now) && !(test_policy.is_idle() && give_way(holds, now))) return false;
-  test_policy.note_absence(Clock::now());
-  return holds();
+  return serve_agent(now) || (test_policy.is_idle() && give_way(holds, now));
 }
 
 /// Slices can use the core of a thread that only tests. So can any thread where nobody borrows it.

@@ -35,12 +35,7 @@ class Waits : SessionParts {
     };
     if (!progress_.has_burst_ended() && !(deadline.immediate() && condition()))
       progress_.end_burst(deadline.immediate() && test_policy.overlaps());
-    if (deadline.immediate()) {
-      wait_meter_.begin_test();
-      const bool has_held = test(std::cref(holds));
-      wait_meter_.end_test(has_held);
-      return has_held;
-    }
+    if (deadline.immediate()) return test(std::cref(holds));
     // A run of waits that all end within the quick looks must not pass for compute.
     if (test_policy.has_tested()) test_policy.note_wait(Clock::now(), Clock::now());
     const Instant traced_since = wait_tracer_.begin_wait();
@@ -86,6 +81,8 @@ class Waits : SessionParts {
   }
   bool spin_then_sleep(const std::function<bool()>& holds, const Deadline& deadline, Duration nap);
   bool test(const std::function<bool()>& holds);
+  /// Returns whether the thread has left its core.
+  bool follow_miss(const std::function<bool()>& holds, Instant now);
   /// Runs the engine on the calling thread's core, if it has work and nobody else does that.
   bool serve_agent(Instant now);
   bool give_way(const std::function<bool()>& holds, Instant now);
