@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "orrery/passing_look.hpp"
+
 namespace orrery::rank {
 namespace {
 
@@ -65,6 +67,22 @@ TEST_F(Tests, LearnNothingFromAStretchThatFollowsAWait) {
   passes(1, 5ms);
   policy.note_wait(now, now);
   EXPECT_EQ(passes(1, 200ms) + passes(99, 50us), 0);
+}
+
+TEST_F(Tests, InPassingShowNoOverlapAndHideNone) {
+  const auto look_and_compute = [&] {
+    {
+      const PassingLook look;
+      test_policy.note_miss(now);
+    }
+    now += 200ms;
+    test_policy.note_wait(now, now);
+    return std::exchange(test_policy, {}).overlaps();
+  };
+  test_policy = {};
+  EXPECT_FALSE(look_and_compute());
+  test_policy.note_miss(now);
+  EXPECT_TRUE(look_and_compute());
 }
 
 TEST_F(Tests, AreIdleOnlyInALoopWithoutWorkOrSuccess) {
