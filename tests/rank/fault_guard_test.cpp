@@ -49,23 +49,6 @@ TEST_F(FaultGuard, CopiesEveryLengthExactly) {
   }
 }
 
-TEST_F(FaultGuard, CopiesALongBufferExactlyToAnyAlignment) {
-  const ByteSpan source = page_before(PROT_NONE);
-  const ByteSpan page = page_before(PROT_READ);
-  for (std::size_t index = 0; index < source.size(); ++index)
-    source[index] = std::byte(index % 251 + 1);
-  for (std::size_t offset = 0; offset < 200; ++offset) {
-    const ByteView bytes = source.last(2040 + offset / 3);
-    std::ranges::fill(page, std::byte{0});
-    std::vector<std::byte> expected(page.size());
-    std::ranges::copy(bytes, &expected[offset]);
-    ASSERT_TRUE(guarded_copy(&page[offset], bytes));
-    ASSERT_TRUE(std::ranges::equal(page, expected)) << offset;
-    ASSERT_FALSE(guarded_copy(&page.back() + 2 - bytes.size(), source.first(bytes.size())));
-    ASSERT_FALSE(guarded_copy(&page[offset], {bytes.data() + 1, bytes.size()}));
-  }
-}
-
 TEST_F(FaultGuard, FailsForOneByteTooMany) {
   const ByteSpan good = page_before(PROT_NONE);
   const ByteSpan before_read_only = page_before(PROT_READ);

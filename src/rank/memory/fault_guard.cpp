@@ -13,8 +13,8 @@
 //
 // On x86-64, `rep movsb` fills whole lines without first fetching them from the core that has read
 // them last, which saves a third of a long copy into a ring. It is slower than the loop for a
-// target that is not aligned, so vectors copy up to the first whole line. On some processors it is
-// also slower for a target that lies just past the source within its page.
+// target that is not aligned, and on some processors for one that lies just past the source within
+// its page.
 extern "C" {
 [[gnu::visibility("hidden")]] bool orrery_guarded_failure();
 
@@ -40,22 +40,15 @@ orrery_routine orrery_guarded_copy
   mov $1, %eax
   cmp $32, %rdx
   jb 2f
-  cmp $2048, %rdx
+  cmp $4096, %rdx
   jb 4f
+  test $63, %dil
+  jnz 4f
   mov %edi, %ecx
   sub %esi, %ecx
   test $0xfc0, %ecx
   jz 4f
-  .irp at, 0, 16, 32, 48
-  movups \at(%rsi), %xmm0
-  movups %xmm0, \at(%rdi)
-  .endr
-  lea (%rdi,%rdx), %rcx
-  sub %rdi, %rsi
-  add $63, %rdi
-  and $-64, %rdi
-  add %rdi, %rsi
-  sub %rdi, %rcx
+  mov %rdx, %rcx
   rep movsb
   ret
 4:lea -32(%rsi,%rdx), %r8
