@@ -2,8 +2,8 @@
 
 namespace orrery {
 
-/// While one lives, the calling thread's failed tests are a layer's own upkeep. They don't show that
-/// the program computes beside its operations, for which it would be spared offers and loans.
+/// While one lives, the calling thread's failed tests are a layer's own upkeep. They don't show
+/// that the program computes beside its operations, for which it would be spared offers and loans.
 class [[gnu::visibility("default")]] PassingLook {
  public:
   PassingLook();
