@@ -63,8 +63,6 @@ target_compile_definitions(team_test PRIVATE SOURCES="${PROJECT_SOURCE_DIR}"
                                              TEAM_RANKS="$<TARGET_FILE:team_ranks>"
                                              TEAM_RANKS_IN_C="$<TARGET_FILE:team_ranks_in_c>"
                                              STALE_GENERATION="$<TARGET_FILE:stale_generation>")
-# The library does not export this.
-target_sources(team_test PRIVATE ${PROJECT_SOURCE_DIR}/src/team/default_budget.cpp)
 add_dependencies(team_test team_ranks team_ranks_in_c stale_generation)
 # g++ 12 warns falsely inside <regex> under the address sanitizer.
 target_compile_options(team_test PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)

@@ -8,7 +8,7 @@
 
 **Why the checks missed it.** No test had ten deaths between two checkpoints and expected the team to live.
 
-**Fix.** `src/team/protocol/deaths.cpp` keeps a record by slot and by rank. Gaps go to the machine with the fewest deaths, and a team that may shrink does so rather than use a machine with three crashes. Only a slot that keeps dying ends the team. The launcher tells a restarted process whether its predecessor crashed or was killed, and kills count only while they hit the same slot in every view, up to 100.
+**Fix.** `src/team/protocol/deaths.hpp` keeps a record by slot and by rank. Gaps go to the machine with the fewest deaths, and a team that may shrink does so rather than use a machine with three crashes. Only a slot that keeps dying ends the team. The launcher tells a restarted process whether its predecessor crashed or was killed, and kills count only while they hit the same slot in every view, up to 100.
 
 Three options were rejected without a trial. A count by slot alone ends a team without spares whose one rank is killed ten times. Barring a bad machine altogether gives up its copies. Swapping its slot with a survivor's breaks the rule that survivors keep their ranks.
 

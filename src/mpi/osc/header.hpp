@@ -7,6 +7,7 @@
 
 #include <span>
 
+#include "base/bytes.hpp"
 #include "mpi/osc/gate.hpp"
 
 namespace orrery::mpi::osc {
@@ -23,8 +24,8 @@ struct alignas(64) Header {
   using Claim = std::atomic<std::uint32_t>;
 
   static std::size_t length_for(std::size_t places) {
-    const std::size_t lines = (places * sizeof(Claim) + alignof(Header) - 1) / alignof(Header);
-    return sizeof(Header) + places * sizeof(Port) + lines * alignof(Header);
+    return sizeof(Header) + places * sizeof(Port) +
+           round_up(places * sizeof(Claim), alignof(Header));
   }
 
   std::span<Port> ports() { return {reinterpret_cast<Port*>(this + 1), places}; }

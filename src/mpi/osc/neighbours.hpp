@@ -32,7 +32,13 @@ class Neighbours {
   explicit Neighbours(int members) : by_rank_(members) {}
 
   /// This member comes first.
-  void add(Neighbour neighbour);
+  void add(Neighbour neighbour) {
+    Neighbour& added = *all_.emplace_back(std::make_unique<Neighbour>(std::move(neighbour)));
+    by_rank_[added.rank] = &added;
+    place_ = own()->place;
+    gate_from(added).open();
+  }
+
   /// Null if that member is no neighbour.
   [[nodiscard]] const Neighbour* find(int rank) const {
     return by_rank_.empty() ? nullptr : by_rank_[rank];
@@ -61,9 +67,17 @@ class Neighbours {
   }
 
   /// After this, that member stores nothing more into this one's part.
-  void shut_out(int rank) const;
+  void shut_out(int rank) const {
+    if (const Neighbour* user = find(rank)) gate_from(*user).shut(user->beacon.process());
+  }
+
   /// The same for every neighbour's part, since their owners may be slower to hear of a loss.
-  void shut_out_everywhere(int rank) const;
+  void shut_out_everywhere(int rank) const {
+    const Neighbour* user = find(rank);
+    if (user == nullptr) return;
+    for (const auto& owner : all_)
+      owner->header.ports()[user->place].gate.shut(user->beacon.process());
+  }
 
  private:
   [[nodiscard]] Gate& gate_from(const Neighbour& user) const {

@@ -9,10 +9,6 @@ namespace {
 
 constexpr std::uintptr_t page_length = 4096;
 
-std::uintptr_t end_of_page(std::uintptr_t address) {
-  return (address + page_length - 1) / page_length * page_length;
-}
-
 /// An accumulate rounds as its origin does, whichever thread works it out. It raises no flag there.
 class OriginsModes {
  public:
@@ -49,12 +45,13 @@ bool Target::is_attached(const Piece& piece) const {
   const auto start = static_cast<std::uintptr_t>(piece.at);
   if (piece.at < 0) return false;
   for (std::uintptr_t at = start; at < start + piece.length;) {
-    const auto earlier = std::make_reverse_iterator(attached_.lower_bound(end_of_page(at + 1)));
+    const auto earlier =
+        std::make_reverse_iterator(attached_.lower_bound(round_up(at + 1, page_length)));
     const auto region = std::find_if(earlier, attached_.rend(), [&](const auto& each) {
-      return each.first != each.second && end_of_page(each.second) > at;
+      return each.first != each.second && round_up(each.second, page_length) > at;
     });
     if (region == attached_.rend()) return false;
-    at = end_of_page(region->second);
+    at = round_up(region->second, page_length);
   }
   return true;
 }

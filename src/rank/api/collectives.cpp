@@ -1,5 +1,5 @@
 // The public collectives, each put into the one form that the library checks and runs.
-#include "rank/collective/arguments.hpp"
+#include "rank/collective/collective.hpp"
 
 namespace orrery {
 namespace {

@@ -1,7 +1,7 @@
 // orrery.h: collectives.
 #include "core/collective/reducer.hpp"
 #include "rank/c/convert.hpp"
-#include "rank/collective/arguments.hpp"
+#include "rank/collective/collective.hpp"
 
 using namespace orrery;
 using namespace orrery::rank::c;

@@ -1,4 +1,4 @@
-#include "rank/collective/arguments.hpp"
+#include "rank/collective/collective.hpp"
 
 #include "rank/memory/page_check.hpp"
 

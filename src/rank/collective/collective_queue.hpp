@@ -5,11 +5,20 @@
 
 #include "base/spin_lock.hpp"
 #include "core/collective/signature.hpp"
-#include "rank/collective/detached_request.hpp"
 #include "rank/collective/segment_table.hpp"
+#include "rank/session/session.hpp"
 #include "rank/session/task.hpp"
 
 namespace orrery::rank {
+
+struct Detach {
+  void operator()(RequestState* request) const {
+    if (!request->session->inherited()) request->session->detach(*request);
+  }
+};
+
+/// The handle of a request without a buffer. Dropping it neither cancels that nor waits for it.
+using DetachedRequest = std::unique_ptr<RequestState, Detach>;
 
 /// The unfinished collectives of a group, which run one after another in the order of their starts.
 /// Only that order tells their messages apart. So equal groups, which are one, share a queue.

@@ -2,7 +2,7 @@
 # Bug: An agent has something to warn of, here a metrics port that is taken. The job's standard error is a full pipe whose reader pauses. The agent blocks,
 #   its machine is given up, and the job's first barrier fails, although no rank writes to standard error.
 # Promise: docs/inspecting.md: "If the port is taken, the job runs without."
-# Cause: The agent's control thread prints with a blocking `fmt::print(stderr, ...)`: src/agent/insight/instruments.cpp:17, src/agent/agent.cpp:234,
+# Cause: The agent's control thread prints with a blocking `fmt::print(stderr, ...)`: src/agent/insight/instruments.hpp:17, src/agent/agent.cpp:234,
 #   src/agent/network.cpp:235 and src/agent/discovery.cpp:13.
 # Fix: That of agent-aborts-when-it-cannot-print-a-warning: one function for warnings, which ignores errors and writes from a thread of its own. Not tried.
 #   With CONTROL=1 the port is free, and the case passes.

@@ -3,7 +3,7 @@
 #   whose reader has gone. The agent aborts, and the job ends with 134. Its warnings of a successor, of other settings and of missing multicast
 #   are printed in the same way.
 # Promise: docs/inspecting.md: "If the port is taken, the job runs without."
-# Cause: `fmt::print(stderr, ...)` throws when the write fails, and nothing catches it: src/agent/insight/instruments.cpp:17,
+# Cause: `fmt::print(stderr, ...)` throws when the write fails, and nothing catches it: src/agent/insight/instruments.hpp:17,
 #   src/agent/agent.cpp:234, src/agent/network.cpp:235 and src/agent/discovery.cpp:13.
 # Fix: Print warnings through one function that ignores errors, and that can't block the control thread. With `fputs` in the first
 #   of those places the case passes. The first run below is the control.

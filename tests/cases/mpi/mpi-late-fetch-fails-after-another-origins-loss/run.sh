@@ -4,7 +4,7 @@
 # Kind: false error
 # Takes: one ordinary fault
 # Promise: docs/mpi.md, Windows: after a loss "the survivors go on among themselves".
-# Cause: The target's program has had its window back, and src/mpi/osc/latecomers.cpp serves only plain gets from the copy.
+# Cause: The target's program has had its window back, and src/mpi/osc/latecomers.hpp serves only plain gets from the copy.
 # Seen: in every run. With CONTROL=1 the access is a get.
 . "$(dirname "$0")/../../lib.sh"
 mpi_program ../mpi-late-put-fails-after-another-origins-loss/case.c -w

@@ -6,7 +6,7 @@
 # Takes: one kill and a harmless pause
 # Promise: contract.md 3: reads "see every finished store and every completed remote write"; 4: a pause of up to 2 s causes no loss.
 #   mpi.md says that late gets read a copy, and that MPI_Win_complete fails where they can't be right.
-# Cause: Latecomers::add (src/mpi/osc/latecomers.cpp) relies on `copy_.expired()` to deny a copy to an origin that is still in an earlier failed epoch.
+# Cause: Latecomers::add (src/mpi/osc/latecomers.hpp) relies on `copy_.expired()` to deny a copy to an origin that is still in an earlier failed epoch.
 #   A paused origin has not heeded the first warning, so that epoch has no copy. The second then gets one, which lacks the first epoch's late stores.
 #   The same follows whenever the first epoch has no copy, as when a direct put was under way at the warning.
 # Control: no pause. The get then fails, as documented.

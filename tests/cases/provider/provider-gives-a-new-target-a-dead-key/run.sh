@@ -5,7 +5,7 @@
 # Kind: false error
 # Takes: one fault
 # Promise: docs/provider.md: a region "gets a new key when the domain's next target is opened. Send fi_mr_key to the peers again" (row P27).
-# Cause: MemoryRegion::expose_at in src/provider/memory_region.cpp does nothing if the native endpoint is the same object. The one that fi_mr_reg opened
+# Cause: MemoryRegion::expose_at in src/provider/memory_region.hpp does nothing if the native endpoint is the same object. The one that fi_mr_reg opened
 #   has attached to the new agent meanwhile, with a new incarnation and no regions.
 # Fix: Remember the incarnation under which the region was exposed, and compare that too.
 # Seen: 5 of 5 runs. The control: 0 of 3.
