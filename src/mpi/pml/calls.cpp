@@ -12,9 +12,9 @@
 namespace orrery::mpi::pml {
 namespace {
 
-// Makes up for a place where Open MPI mishandles the failure of a message, in one thread.
-//
-// Its interface doesn't tell a component who calls, so after a failure this looks up the caller's
+/// Makes up for a place where Open MPI mishandles the failure of a message, in one thread.
+///
+/// Its interface doesn't tell a component who calls, so after a failure this looks up the caller's
 // address. That is one reason why the components are tied to one version.
 class Repairs {
  public:

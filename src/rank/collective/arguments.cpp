@@ -1,3 +1,4 @@
+// A bad argument is refused before the collective has begun, so the caller can try again.
 #include "rank/collective/collective.hpp"
 
 #include "rank/memory/page_check.hpp"

@@ -79,7 +79,6 @@ class Collective final : public CollectiveQueue::Entry, private collective::Parc
   FailureHandler failures_{group_};
 };
 
-// A bad argument is refused before the collective has begun, so the caller can try again.
 /// Checks a call's arguments, works out the rest of its description, and starts it. `combine` is
 /// given for a reduction.
 Request start_collective(const std::shared_ptr<GroupState>& group, Invocation invocation,

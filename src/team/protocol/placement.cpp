@@ -8,7 +8,7 @@
 namespace orrery::team {
 namespace {
 
-// Shares the copies of a placement out evenly among processes, and never narrows a slot's spread.
+/// Shares the copies of a placement out evenly among processes, and never narrows a slot's spread.
 class Balancer {
  public:
   /// It changes `holders`, who are all among the processes. A slot's first holder stays.
