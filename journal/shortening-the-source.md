@@ -99,7 +99,7 @@ What stands in the way of the aim is that the remaining code is behaviour. The l
 `src` was about 300 lines over its limit, and a little more than that went. **Only 5 of them were logic:** two hand-written roundings in `mpi/osc`, which now call `round_up`.
 The rest were the frames of files, and declarations that a definition repeated.
 
-- Twenty-one small classes or sets of functions, most with one user, had a header and a short source. Each is now written once, in its header. Their statements are unchanged.
+- Twenty-two small classes or sets of functions, most with one user, had a header and a short source. Each is now written once, in its header. Their statements are unchanged.
 - `Balancer` and `Repairs` went into the files of their only users, and two headers of one declaration each into their neighbours.
 
 About 15,000 lines were read for logic that could go: the collectives, `mpi/osc`, the team's driver and disk, reruns, starting on many hosts, the evener and verbs.

@@ -49,7 +49,7 @@ class EventQueue : public Object<EventQueue, fid_eq, FI_CLASS_EQ> {
     return result;
   }
 
-  ssize_t write(std::uint32_t kind, const void* data, std::size_t length, std::uint64_t flags) {
+  ssize_t write(std::uint32_t kind, const void* data, std::size_t length, std::uint64_t /*flags*/) {
     const auto* bytes = static_cast<const std::byte*>(data);
     const std::lock_guard held(mutex_);
     events_.push_back({kind, {bytes, bytes + length}});

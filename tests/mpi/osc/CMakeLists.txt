@@ -19,7 +19,7 @@ window_program(window_verdicts window_verdicts.cpp)
 target_compile_definitions(window_joins PRIVATE JOINS)
 target_link_libraries(window_joins PRIVATE orrery)
 
-foreach(part IN ITEMS accumulate_lock gate gate_lanes near_lock window_lock)
+foreach(part IN ITEMS accumulate_lock gate gate_lanes window_lock)
   target_sources(mpi_test PRIVATE ${PROJECT_SOURCE_DIR}/src/mpi/osc/${part}.cpp)
 endforeach()
 
