@@ -57,10 +57,11 @@ bool Crew::share_ring_end(const Session& session, const wire::PairNotice& notice
   const auto peer = found != files_.end() ? found->second.lock() : nullptr;
   if (!peer || !session.pair_files) return false;
   if (notice.is_for_sender()) {
-    const auto ring = peer->rings.extract(session.incarnation);
+    const auto waiting = peer->rings.find({session.incarnation, notice.ring});
+    if (waiting == peer->rings.end() || waiting->second.first != notice.number) return false;
+    const Descriptor ring = std::move(peer->rings.extract(waiting).mapped().second);
     lock.unlock();
-    return ring &&
-           session.hand_over(notice.number, std::array{ring.mapped().get(), peer->channel.get()});
+    return session.hand_over(notice.number, std::array{ring.get(), peer->channel.get()});
   }
   lock.unlock();
   auto ring = create_shared_memory("orrery-pair", wire::PairRing::bytes_for(notice.capacity));
@@ -68,8 +69,8 @@ bool Crew::share_ring_end(const Session& session, const wire::PairNotice& notice
     return false;
   lock.lock();
   auto& rings = session.pair_files->rings;
-  std::erase_if(rings, [&](const auto& entry) { return !files_.contains(entry.first); });
-  rings[notice.incarnation] = std::move(*ring);
+  std::erase_if(rings, [&](const auto& entry) { return !files_.contains(entry.first.first); });
+  rings[{notice.incarnation, notice.ring}] = {notice.number, std::move(*ring)};
   return true;
 }
 

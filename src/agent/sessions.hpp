@@ -30,7 +30,8 @@ struct PairFiles {
   Descriptor channel;  ///< For the senders.
   Descriptor pool;     ///< For the receivers.
   /// The rings to it that other engines have yet to hand to their senders. The Crew guards them.
-  std::map<Incarnation, Descriptor> rings;
+  /// Each has its serial, as a later ring of the same sender and name takes an earlier one's place.
+  std::map<std::pair<Incarnation, wire::RingName>, std::pair<std::uint64_t, Descriptor>> rings;
 };
 
 struct Session {

@@ -222,7 +222,8 @@ bool PairBroker::grant(Ends ends, Incarnation sender, std::uint64_t wanted, std:
                           .peer = ends.sender,
                           .capacity = static_cast<std::uint32_t>(capacity),
                           .number = ++last_serial_,
-                          .incarnation = sender};
+                          .incarnation = sender,
+                          .ring = ends.ring};
   const Endpoint* local = local_sender(ends.sender, sender);
   Host& host = environment_.host;
   if (local != nullptr ? !host.share_ring(*local->session, *receiver->session, notice)
