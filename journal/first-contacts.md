@@ -52,7 +52,7 @@ A stream that carries nothing for 4.4 s while pongs come counts as cut, unless [
 | **The stream's own connection is the knock** | Chosen. A dial has a keepalive, and a stream repeats an acknowledgement. An end that can't dial says for how long it has waited, and the other gives the verdict. |
 
 That put the first loss off from 4.4 s to 12 s or more in one run, and not at all in another. [The case](bugs/membership/crowded-host-loses-machines-that-answer.md) stays open.
-The price is that a middlebox which acknowledges bytes and drops them is found after 15 s, as one that passes only knocks is.
+The price is that a middlebox which acknowledges bytes and drops them is found after 15 s, as one that passes only knocks is. That is now so [only beside a slow agent](slow-agents-and-dead-paths.md).
 
 ## Tests
 

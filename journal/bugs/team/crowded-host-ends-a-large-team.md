@@ -28,6 +28,8 @@ So calming the team is not enough, and the links have to outlast a slow host fir
 The agents' evidence has since shown where it starts. Every machine links to the one that has lost the rank, and each asked it to dial at every tick. With [rarer retries](../../first-contacts.md), the team finished in three runs of seven, beside a heavy load.
 In the others, a link to a starved agent still stalled for 4.4 s, or its pongs were as late.
 
+[Three causes of those stalls](../../slow-agents-and-dead-paths.md#why-slow-agents-were-still-lost) have since gone, and so has a flood. The case still fails when the core is full enough: the first losses are then of leases, whose pongs take over 3 s.
+
 **Cost.** None.
 
 **Test.** The case of this name, which is expected to fail. Its team has a patience of 15 s, to keep it short.

@@ -192,6 +192,8 @@ void DepartureNews::tick() {
   if (++ticks_ % ticks_between_turns == 0) turns_.refill(1, burst_of_turns);
   if (heartbeat_writer_.tidings.finished > 0 && ++ticks_since_finish_ <= quiet_ticks_after_finish)
     return;
+  // An agent that is behind does without the burst, and so sends fewer and fuller datagrams.
+  if (heartbeat_writer_.tidings.is_behind && ticks_ % ticks_between_turns != 0) return;
   if (changed_.empty() || !turns_.take()) return;
   for (std::size_t told = 0; told < wire::notices_per_heartbeat && !changed_.empty();
        changed_.pop_front()) {

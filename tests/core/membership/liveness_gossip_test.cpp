@@ -96,6 +96,25 @@ TEST(LivenessGossip, RanksThatHadLeftAreNotMournedWithACrowd) {
   EXPECT_EQ(world.reports_to(0), world.crowd.size());
 }
 
+/// The latency stands for a crowded host, on which every entry is old before a silence begins.
+TEST(LivenessGossip, RanksThatHaveLeftAddNoFloodsToBriefSilences) {
+  const auto datagram_bytes = [](bool after_leaves) {
+    Gossiping world(2);
+    for (const Site site : world.crowd) {
+      if (after_leaves) world.rank(2 * site).leave();
+    }
+    world.run_for(2s);
+    world.network.shape.latency = 450ms;
+    world.pause_the_crowd(1500ms);
+    world.run_for(2500ms);
+    const std::uint64_t before = world.network.traffic(0).datagram_bytes;
+    world.pause_the_crowd(600ms);
+    world.run_for(2100ms);
+    return world.network.traffic(0).datagram_bytes - before;
+  };
+  EXPECT_LT(datagram_bytes(true), 3 * datagram_bytes(false) / 2);
+}
+
 TEST(LivenessGossip, MachinesWithoutBusinessReturnWithoutALinkAndCanThenTalk) {
   Gossiping world;
   world.pause_the_crowd(6s);

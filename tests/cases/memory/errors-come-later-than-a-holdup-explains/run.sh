@@ -6,7 +6,7 @@
 # Cause: By reading, the leave waits for the next tick to give up a machine, and the receive's copy waits behind the stuck one.
 . "$(dirname "$0")/../../lib.sh"
 late=() other=
-for plan in 98002674 98003699 3952 31039054 62001973 {61200136,62200006,62200751,62200805}" --pairs --direct"; do
+for plan in 98002674 98003699 3952 31039054 62001973 501688 {61200136,62200006,62200751,62200805}" --pairs --direct"; do
   read -ra arguments <<< "$plan"
   "$build/tests/simulate" --holdups --seed "${arguments[@]}" > "$work/log" && continue
   ! grep -q 'failed only by open bugs' "$work/log" || continue
