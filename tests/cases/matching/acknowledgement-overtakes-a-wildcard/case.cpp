@@ -20,5 +20,6 @@ int main(int count, char**) {
   const Operation& wildcard = rank.receive(wire::any_peer, {});
   if (!control) rank.acknowledge(losses[2]);
   world.run_for(5s);
-  fmt::print("{}\n", wildcard.done() ? "held: the wildcard failed" : "broken: the wildcard waits on");
+  fmt::print("{}\n",
+             wildcard.done() ? "held: the wildcard failed" : "broken: the wildcard waits on");
 }
