@@ -154,7 +154,8 @@ class Streamer {
     std::memset(data, poison, entry.length);
     entry.kind = Write, entry.mine = mine_, entry.aux = 1, entry.done = now();
     if (!result) entry.cause = short(result.error().cause), line.rest_until = now() + 10 * ms;
-    if (entry.cause == short(Cause::try_again)) return void(--line.posted);
+    if (entry.cause == short(Cause::try_again) || entry.cause == short(Cause::closed))
+      return void(--line.posted);  // It was refused, so the next one takes its number.
     enter(line, entry);
   }
 
