@@ -42,6 +42,13 @@ class ThreadRules(RankRules):
         after = bisect.bisect_left(runs, end, key=lambda op: op.id)
         return [op for op in runs[at:after] if end_of(op) > first]
 
+    def flag(self, promise, rule, *ops):
+        """Here two ranks may have no traffic for seconds. A path that loses only large packets is then no cut, so only sends and reads show it."""
+        if rule in ("no error in 5 s (cut_large)", "no error in 5 s (damage_large)") and ops[0].kind == RECEIVE:
+            self.apart["receives that outwaited a loss of large packets"] += 1
+        else:
+            super().flag(promise, rule, *ops)
+
     def raced_a_return(self, op):
         """The main thread acknowledged it during the call that posted."""
         return any(op.post <= t <= op.post + (op.got_tag + 1) * MS for t in self.returns[op.life, op.peer])
@@ -183,6 +190,15 @@ def selftest(run, ops, stalls, before):
             if op.cause and not before.raced_a_return(op) and getattr(before.news(op.life, op.peer, op.post), "tag", None) == LOST
         )
         change(op, cause=0, aux=0)
+    with plant("no error in 5 s"):
+        f, op = next(
+            (f, op)
+            for f in before.faults
+            if f["must"] and f["links"] and f["healing"] > f["applied"] + 6 * S and not f["several"]
+            for op in before.of[SEND]
+            if op.cause and op.post < f["applied"] + S < op.done and before.touches(f, op.rank, op.peer)
+        )
+        change(op, pending=f["healing"])
     with plant("stale read"):
         change(pick(READ), flags=STALE)
     with plant("wrong bytes read"):
