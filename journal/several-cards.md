@@ -18,7 +18,7 @@ So the simulation has no cards, and `tests/net/paths_test.cpp` runs the verdicts
 | What is replaced | The control connection with all its lanes | Replacing one lane would need a second way to fetch lost slices again. |
 | Where an agent listens | At each card, on one port | A wildcard would open it to networks that the user has left out. |
 
-Probes go out only while there is traffic, every 100 ms, or every 400 ms among more than 64 peers. A path that passes probes while a connection on it delivers nothing for 0.7 s, as with a wrong MTU, rests for 30 s at both ends.
+Probes go out only while there is traffic, every 100 ms, or every 400 ms among more than 64 peers. A path that passes probes while a connection on it delivers nothing for 0.7 s, as with a wrong MTU, rests for 30 s at both ends. So does one on which three dials in a row fail, as behind a firewall.
 Machine 0 also takes the launchers' links on each card, and they redial over each in turn. A direct connection on a failed card is given up as on any late link, and the next takes the best card.
 
 ## Spreading
@@ -56,4 +56,3 @@ Under load, a cut of either card stopped the laps for 0.3 to 0.6 s, and a path t
 - If one machine loses its first card and the other its second, they are cut off, even where the two that are left could reach each other.
 - Two cards in one subnet share a wire unless the host routes by source. Nothing detects that.
 - The engines of one agent talk at its first address, which must therefore stay assigned.
-- A first card that drops TCP and passes UDP ends the job.

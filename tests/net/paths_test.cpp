@@ -93,6 +93,20 @@ TEST_F(TwoAgents, BothLeaveACardThatPassesOnlyProbesUntilItIsTheLast) {
   for (End* end : {&near, &far}) EXPECT_EQ(seen_from(*end).best, 0U);
 }
 
+TEST_F(TwoAgents, LeaveACardOnWhichOnlyDialsFail) {
+  const auto dial = [&](CardSet cut, bool connects) {
+    for (int count = 0; count < 6; ++count) {
+      run(4, cut);
+      near.paths.note_dial(far.cards.first(), seen_from(near).best);
+      if (connects) near.paths.note_connection(far.cards.first());
+    }
+    return seen_from(near).usable;
+  };
+  EXPECT_EQ(dial(0, true), 0b11);
+  EXPECT_EQ(dial(0b11, false), 0b11);
+  EXPECT_EQ(dial(0, false), 0b10);
+}
+
 TEST(CardMeter, FindsTheRateAndGivesARestingCardAnotherTry) {
   CardMeter meter;
   Instant now = Clock::now();

@@ -17,6 +17,7 @@ constexpr Duration probation = 1s;
 /// This ends before the core replaces the connection. Each later try of the path costs as much.
 constexpr TimeLimit longest_stall = at_most(700ms);
 constexpr Duration rest_after_stall = 30s;
+constexpr int dials_of_failure = 4;
 
 }  // namespace
 
@@ -60,6 +61,18 @@ void Paths::note_stall(const wire::NetworkAddress& agent, std::size_t card, Dura
   const bool probes_pass = now_ - path.unanswered_at > length && now_ - path.heard_at < length / 2;
   if (length >= longest_stall && probes_pass && now_ >= path.avoided_until)
     fail(peer, card, rest_after_stall);
+}
+
+void Paths::note_dial(const wire::NetworkAddress& agent, std::size_t card) {
+  if (!are_several()) return;
+  Peer& peer = peer_at(agent);
+  if (peer.paths[card].heard_at <= peer.dialled_at) return;
+  peer.dialled_at = now_;
+  if (++peer.dials % dials_of_failure == 0) fail(peer, card, rest_after_stall);
+}
+
+void Paths::note_connection(const wire::NetworkAddress& agent) {
+  if (are_several()) peer_at(agent).dials = 0;
 }
 
 /// An agent with one card answers too, as its predecessor may have had more.

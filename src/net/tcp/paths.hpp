@@ -35,6 +35,9 @@ class Paths {
   /// A connection on that card has delivered nothing for so long. If probes have passed all the
   /// while, the path drops what is larger, and is left alone for a time.
   void note_stall(const wire::NetworkAddress& agent, std::size_t card, Duration length);
+  /// The same holds for a path that passes probes while dial after dial fails.
+  void note_dial(const wire::NetworkAddress& agent, std::size_t card);
+  void note_connection(const wire::NetworkAddress& agent);
 
   void receive(std::size_t card, const wire::CardProbe& probe);
   void tick(Instant now);
@@ -51,6 +54,8 @@ class Paths {
     std::array<Path, wire::Cards::limit> paths;
     bool is_used = false;  ///< Since its last probes.
     Instant probed_at;
+    int dials = 0;  ///< Since the last connection, and each after a new answer to a probe.
+    Instant dialled_at;
   };
 
   Peer& peer_at(const wire::NetworkAddress& agent);

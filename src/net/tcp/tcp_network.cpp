@@ -291,6 +291,7 @@ void TcpNetwork::install(wire::MachineId machine, Descriptor socket, std::uint32
                          .checks = settings_.checksum ? std::make_unique<Checks>(seed) : nullptr,
                          .card = (card - cards_.all().begin()) % cards_.size(),
                          .is_dialled = origin == Event::Kind::dialled};
+  paths_.note_connection(client_->address_of(machine));
   report(origin, machine);
 }
 

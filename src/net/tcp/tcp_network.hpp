@@ -46,6 +46,7 @@ class TcpNetwork : public Backend {
 
   void dial(wire::MachineId machine, const wire::NetworkAddress& address,
             const wire::Greeting& greeting, bool insists) override {
+    paths_.note_dial(address, paths_.choose(address).best);
     start_dial(address, greeting,
                {.machine = machine, .insists = insists, .card = paths_.choose(address).best});
   }
