@@ -44,6 +44,19 @@ These are of three alternating runs on a quiet 32-core EPYC virtual machine, in 
 
 One pair of ranks passed 6.0 to 6.5 with the shards' code, and 3.8 to 7.3 without. The best of nine latencies of 16 B was 0.263 us against 0.254.
 
+The code that is in the library (6f29ff29) was timed in the same way beside 1ab65aca. The host held cores back in two of the earlier commit's runs. The threads of 16 pairs ran only three steps.
+
+| | As many ranks | Threads, before | Threads now | Over the ranks | The same, for buffer-only sends |
+|---|---|---|---|---|---|
+| 4 pairs, C++ | 13.8, 13.5, 14.1 | 2.4, 2.3, 3.4 | 13.0, 12.7, 14.4 | 0.94 to 1.02 | 0.83 to 1.23 |
+| 4 pairs, MPI | 7.4, 6.6, 11.1 | 1.8, 1.0, 1.6 | 5.7, 5.4, 6.6 | 0.59 to 0.81 | 0.77 to 1.00 |
+| 16 pairs, C++ | 49.2, 40.9, 50.8 | 0.7, 0.8, 1.2 | 20.3, 22.1, 24.3 | 0.41 to 0.54 | 0.70 to 1.07 |
+| 16 pairs, MPI | 25.9, 24.6, 25.9 | 0.6, 0.5, 0.7 | 10.7, 15.3, 9.1 | 0.35 to 0.62 | 0.30 to 0.69 |
+
+**So 16 pairs miss the aim in these runs,** and the cause was not traced. They need 16 of the 32 rings that an endpoint has for contexts, each of which has to be asked for and grown first.
+
+One pair of ranks showed no difference there: 0.29 to 0.50 us for 16 B, against 0.40 to 0.69 before. On two cores of a busy host, the best of 11 alternating runs was 0.203 us against 0.168, and the median rate 4% lower.
+
 ## Threads that share a communicator
 
 These are medians of three runs, in us for a round of `MPI_Issend` and `MPI_Test` by four threads within a machine. Each row adds to the one above.
