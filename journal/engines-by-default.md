@@ -44,7 +44,12 @@ There half of all traffic passes between the siblings, by TCP. In a job of many 
 ## Long messages between siblings
 
 The receiver's engine tells its rank to take chunks, and sends `push` to the sender's engine. That starts its own rank, or answers `decline`. Waiting for a yes first would have cost every message a round trip.
-One engine takes the same path without the frames. These are microseconds, as the median of three runs of `orrery bench features`, with all ranks at work.
+One engine takes the same path without the frames.
+
+**The first version declined half of the messages,** as `push` could come before the acknowledgement of the envelope. It now implies that, as a fetch does. Since then 3% of the bytes of a ping-pong of 1 MB go by TCP.
+On two cores of a loaded host it takes 490 and 503 us, against 771 and 933 on lanes, and 399 and 349 within one engine.
+
+The table is of the first version. It has microseconds, as the median of three runs of `orrery bench features`, with all ranks at work.
 
 | | 1 x 32, one engine | Two | 2 x 16, one | Two |
 |---|---|---|---|---|
@@ -71,6 +76,11 @@ With a window each, engines shared the port equally, whatever their transfers. `
 
 The engines share only two counts for each direction. One window under a lock was not built, as an engine would have had to wake the others. The margin stays smaller than with one engine, since each may always have one slice under way.
 What is sent unasked is now divided by all pairs of engines, and traffic between siblings takes nothing of the port.
+
+## The fault plans
+
+On four cores of a host with a load of about 100, `short` and `neighbours` had no violation with `ORRERY_ENGINES=4`, nor had `short` and the two jobs `engines*` with 2.
+**In `short/lost-leaver` with 4, seven transfers of the job's first 0.15 s were late, by up to 1.21 of their bound.** With one engine the worst was 0.72. More first contacts on crowded cores are the likely cause, which is not proven.
 
 ## Suspensions and losses
 

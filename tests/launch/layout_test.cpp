@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "launch/job_plan.hpp"
+
 namespace orrery::launch {
 namespace {
 
@@ -121,6 +123,22 @@ TEST(Layout, BindingToTheMachineLetsRanksUseTheSpareCores) {
 
 TEST(Layout, AskingForCoresThatAreNotThereIsAnError) {
   EXPECT_FALSE(share_cores(host(32), 3, {.cores_per_machine = 11}));
+}
+
+std::size_t usual_engines(int cores, const Options& options, std::uint16_t port = 0) {
+  return JobPlan{.options = options,
+                 .local_machines = {{{}, share_cores(host(cores), 1, options)->front()}},
+                 .listen = wire::NetworkAddress{.port = port}}
+      .usual_engines();
+}
+
+TEST(Layout, TheEnginesFollowTheRanksThatHaveCoresOfTheirOwn) {
+  EXPECT_LE(usual_engines(31, {.ranks_per_machine = 31}), 1);
+  EXPECT_EQ(usual_engines(32, {.ranks_per_machine = 32}), 2);
+  EXPECT_EQ(usual_engines(128, {.ranks_per_machine = 70}), 4);
+  EXPECT_EQ(usual_engines(32, {.ranks_per_machine = 128}), 1);
+  EXPECT_EQ(usual_engines(128, {.ranks_per_machine = 128}, 7000), 1);
+  EXPECT_LE(usual_engines(128, {.machines = 500, .ranks_per_machine = 128}), 2);
 }
 
 }  // namespace

@@ -59,6 +59,21 @@ TEST(Simulation, APairOfTwoEnginesGetsARing) {
   EXPECT_EQ(world.timeline.violation(), "");
 }
 
+TEST(Simulation, ALongMessageBetweenTwoEnginesGoesThroughTheirRing) {
+  CheckedWorld world({.machines = 2,
+                      .ranks_per_machine = 1,
+                      .engines = wire::EngineMap::dividing(1, 2, 2),
+                      .messages_before_ring = 0});
+  for (int count = 0; count < 4; ++count) {
+    const Operation& receive = world.rank(1).receive(world.rank(0).id(), {.length = mebibyte});
+    world.rank(0).send(world.rank(1).id(), {.length = count == 0 ? 8 : mebibyte});
+    world.run_for(20ms);
+    EXPECT_TRUE(receive.done());
+  }
+  EXPECT_GE(world.rank(1).library().pairs().chunk_bytes, mebibyte);
+  EXPECT_EQ(world.timeline.violation(), "");
+}
+
 TEST(Simulation, RingsOfContextsKeepThePromises) {
   for (std::uint64_t seed = 0; seed < seeds / 4; ++seed) {
     const TrialPlan plan{.seed = seed,

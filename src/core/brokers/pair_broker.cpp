@@ -57,18 +57,16 @@ bool PairBroker::begin_transfer(Endpoint& receiver, const wire::FetchCommand& fe
   const wire::PeerId source = fetch.ticket.source;
   const std::uint64_t length = std::min(fetch.length, fetch.buffer.length);
   if (fetch.is_attended == 0 || length < shortest_transfer ||
-      fetch.condition != wire::FetchCondition::always) {
+      fetch.condition != wire::FetchCondition::always)
     return false;
-  }
   if (length > longest_usual_transfer &&
       (receiver.unfinished > 1 || environment_.host.has_spare_cores()))
     return false;
   const Ends ends{source, receiver.id.slot};
   const Ring* ring = find(ends);
   if (ring == nullptr || ring->is_revoked || ring->is_unused ||
-      ring->capacity < shortest_transfer || !may_talk(source, ring->sender, receiver)) {
+      ring->capacity < shortest_transfer || !may_talk(source, ring->sender, receiver))
     return false;
-  }
   const wire::PairFrame push{.step = PairStep::push,
                              .number = ++last_serial_,
                              .bytes = length,

@@ -130,7 +130,10 @@ std::optional<Sender::Loan> Sender::lend(Machine& machine, wire::SequenceNumber 
 
 std::optional<std::pair<wire::RequestId, wire::Extent>> Sender::waiting_send(
     const Endpoint& sender, wire::PeerId receiver, wire::SequenceNumber sequence) {
-  const Route& route = route_to(receiver.machine);
+  Route& route = route_to(receiver.machine);
+  // Like a fetch, a sibling's question may come before the envelope's acknowledgement.
+  if (directory_.is_sibling(receiver.machine))
+    acknowledge(directory_[receiver.machine], route, sequence.value);
   const auto parked = route.parked.find(sequence.value);
   if (parked == route.parked.end() || !is_on_offer(parked->second)) return std::nullopt;
   const Outgoing& send = operations_[parked->second];

@@ -43,6 +43,30 @@ TEST(Awakening, AMachineThatIsPausedAloneLeavesNothingOut) {
   }
 }
 
+TEST(Awakening, AnEngineTakesNoSiblingsWordForASuspensionWhileItWatchesOthers) {
+  const auto engines = wire::EngineMap::dividing(2, 4, 4);
+  Simulated world({.machines = 8, .ranks_per_machine = 1, .engines = engines});
+  const Operation& receive = world.rank(0).receive(world.rank(1).id(), {});
+  world.run_for(1s);
+  for (const Site site : {0, 2, 4, 6}) world.pause(site);
+  for (const Site site : {1, 3, 5, 7}) world.crash(site, false);
+  world.run_for(10s);
+  for (const Site site : {0, 2, 4, 6}) world.wake(world.agent(site));
+  EXPECT_EQ(world.outcome(receive, 500ms), Cause::peer_unreachable);
+  EXPECT_EQ(left_out_by(world, 0), 0ns);
+}
+
+TEST(Awakening, TheEnginesOfALoneMachineOutlastItsPause) {
+  const auto engines = wire::EngineMap::dividing(1, 4, 4);
+  Simulated world({.machines = 4, .ranks_per_machine = 1, .engines = engines});
+  const Operation& receive = world.rank(0).receive(world.rank(1).id(), {});
+  world.run_for(1s);
+  world.suspend(10s, 0s);
+  world.run_for(15s);
+  world.rank(1).send(world.rank(0).id(), {});
+  EXPECT_EQ(world.outcome(receive), Cause::none);
+}
+
 TEST(Awakening, TwoThatArePausedWhileAThirdRunsLeaveNothingOut) {
   Simulated world({.machines = 3});
   world.run_for(1s);

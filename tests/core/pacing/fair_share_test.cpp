@@ -48,5 +48,57 @@ TEST_F(SharedPort, ASilenceIsForgottenWithItsSlices) {
   EXPECT_FALSE(one.is_silent());
 }
 
+/// One engine has 15 transfers from one machine, and its sibling has one from another.
+class EnginesAtAPort : public testing::Test {
+ protected:
+  struct Engine {
+    void fill(Instant now) {
+      port.wake(user, now, 100us);
+      port.expire(now, transfers);
+      while (port.has_room(user) && user.under_way_bytes() < 8 * mebibyte)
+        port.take(user, slice, transfers, now);
+    }
+
+    FairShare port;
+    std::size_t transfers;
+    FairShare::User user;
+  };
+
+  EnginesAtAPort() {
+    for (Engine* engine : {&many, &one}) {
+      engine->port.expire(start, engine->transfers);
+      engine->port.take(engine->user, slice, engine->transfers, start);
+    }
+  }
+
+  const Instant start{1h};
+  PortLoad load;
+  Engine many{FairShare(&load), 15};
+  Engine one{FairShare(&load), 1};
+};
+
+TEST_F(EnginesAtAPort, DivideOneWindowByTheirTransfers) {
+  for (Engine* engine : {&many, &one}) engine->fill(start);
+  EXPECT_EQ(many.user.under_way_bytes(), 15 * slice);
+  EXPECT_LE(one.user.under_way_bytes(), 2 * slice);
+}
+
+TEST_F(EnginesAtAPort, ALateOneWaitsWhileItHasMoreForEachTransfer) {
+  one.port.take(one.user, slice, 1, start);
+  one.port.landed(one.user, slice, start, start + 20ms);
+  one.port.give_back(one.user, slice);
+  for (Engine* engine : {&many, &one}) engine->port.expire(start + 20ms, engine->transfers);
+  EXPECT_TRUE(one.port.is_ahead(one.user));
+  EXPECT_FALSE(many.port.is_ahead(many.user));
+}
+
+TEST_F(EnginesAtAPort, OneThatHasFinishedOrMetASilenceLeavesThePortToTheOther) {
+  one.port.give_back(one.user, slice);
+  many.port.expire(start + 1s, 15);
+  EXPECT_EQ(load.transfers + load.bytes, 0);
+  one.fill(start + 1s);
+  EXPECT_EQ(one.user.under_way_bytes(), 8 * mebibyte);
+}
+
 }  // namespace
 }  // namespace orrery::core
