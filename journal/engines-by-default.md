@@ -1,6 +1,7 @@
 # Engines by default
 
-**Decision.** An agent has [an engine](several-engines.md) for every 16 ranks that have cores of their own, so two from 32 ranks and eight for 128.
+**Decision.** An agent has [an engine](several-engines.md) for every 16 ranks that have cores of their own, once it has 48 such ranks: three for 48, and eight for 128.
+The first choice was two from 32 ranks on. But one engine is full only at about 45, and at 32 a second one made the ordinary step slower. So the default now starts beyond the largest machine that was at hand, and has run only as `ORRERY_ENGINES` stages it.
 **At 2 x 16 the default is still one,** which misses the heavy step's target of 500 ms. `ORRERY_ENGINES=2` about meets it, but slows the ordinary step.
 
 The number is lowered so that a job has at most 1,024 engines, about the most agents that have been failed together on real machines, and so that all links fit the limit on descriptors.

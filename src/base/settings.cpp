@@ -127,7 +127,7 @@ std::span<const SettingDescription> setting_descriptions() {
               TimeLimit::most_seconds,
               "seconds within which a loss gives errors; two fifths of them are a harmless pause"),
       count("engines", &Settings::engines, 1, 32,
-            "engines among which each agent divides its ranks; unless set, one for every 16"),
+            "engines among which each agent divides its ranks; unless set, one per 16 from 48"),
       choice("protocol", &Settings::protocol, {"automatic", "eager", "pull", "pipeline"},
              "the protocol that senders propose"),
       choice("network", &Settings::network, network_names(),

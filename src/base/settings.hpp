@@ -24,7 +24,7 @@ struct Settings {
   std::uint64_t pinned_bytes = 2 * gibibyte;
   std::uint64_t allocator_bytes = 64 * gibibyte;
   std::uint64_t error_deadline = TimeLimit::usual_seconds;
-  /// Of each agent. Unless it is set, there is one for every 16 ranks with cores of their own. Two
+  /// Of each agent. Unless it is set, 48 or more ranks with their own cores get one per 16. Two
   /// for 16 take 30% off what a heavy step adds, but slow the ordinary step by 2%. Raise it where
   /// the engines are saturated. See journal/engines-by-default.md.
   std::uint64_t engines = 1;

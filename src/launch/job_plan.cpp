@@ -166,9 +166,11 @@ std::filesystem::path name_folder() {
 /// journal/engines-by-default.md has the reasons for these numbers.
 std::size_t JobPlan::usual_engines() const {
   constexpr std::size_t ranks_each = 16;
+  constexpr int fewest_ranks_that_fill_one = 48;
   constexpr std::size_t most_in_job = 1024;
   /// For a link and its lanes, with room for the ranks' own.
   constexpr std::size_t files_per_link = 32;
+  if (options.ranks_per_machine < fewest_ranks_that_fill_one) return 1;
   // A firewall may pass no port but the one that has been named.
   if (listen && listen->first().port != 0) return 1;
   if (local_machines.empty() || local_machines.front().cores.own.empty()) return 1;

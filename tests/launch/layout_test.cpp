@@ -133,8 +133,8 @@ std::size_t usual_engines(int cores, const Options& options, std::uint16_t port 
 }
 
 TEST(Layout, TheEnginesFollowTheRanksThatHaveCoresOfTheirOwn) {
-  EXPECT_LE(usual_engines(31, {.ranks_per_machine = 31}), 1);
-  EXPECT_EQ(usual_engines(32, {.ranks_per_machine = 32}), 2);
+  EXPECT_EQ(usual_engines(47, {.ranks_per_machine = 47}), 1);
+  EXPECT_EQ(usual_engines(48, {.ranks_per_machine = 48}), 3);
   EXPECT_EQ(usual_engines(128, {.ranks_per_machine = 70}), 4);
   EXPECT_EQ(usual_engines(32, {.ranks_per_machine = 128}), 1);
   EXPECT_EQ(usual_engines(128, {.ranks_per_machine = 128}, 7000), 1);
