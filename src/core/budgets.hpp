@@ -27,6 +27,10 @@ struct Budgets {
   SharedCount pinned_bytes;    ///< Those, and the chunks in the caches.
   SharedCount pinned_peak_bytes;
   SharedCount envelopes;  ///< With the reserves, and in whole blocks for each engine.
+  // The transfers that take turns at the machine's port.
+  SharedCount incoming;
+  SharedCount collected;
+  SharedCount outgoing;
 };
 
 }  // namespace orrery::core

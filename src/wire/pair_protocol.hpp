@@ -35,7 +35,7 @@ enum class PairEvent : std::uint8_t {
   refused,
   closed,
   push,  ///< A transfer begins. The send's bytes are to be written into the ring.
-  halt,  ///< The receiver takes no more of that transfer.
+  halt,  ///< The other end has no more part in that transfer. A receiver may get this too.
   // For the receiver.
   opened,    ///< The new ring replaces any earlier one, which is to be sealed.
   crowded,   ///< That peer's ring can't grow unless an idle one of over that capacity goes.
@@ -78,6 +78,10 @@ enum class PairStep : std::uint8_t {
   granted,
   refused,
   closed,
+  // About a long message that the receiver has been told to take from the ring.
+  push,
+  halt,
+  decline,  ///< It answers a `push` in which the sender takes no part.
 };
 
 /// Between two engines of one agent, about a ring from an endpoint of one to an endpoint of the
@@ -88,8 +92,9 @@ struct PairFrame {
   Slot sender;
   Slot receiver;
   std::uint16_t unused = 0;
-  std::uint64_t number = 0;    ///< The count for `admit`, and the ring's serial for `granted`.
-  std::uint64_t capacity = 0;  ///< For `ask` and `granted`.
+  std::uint64_t number = 0;  ///< The count for `admit`, and else the ring's or transfer's serial.
+  std::uint64_t bytes = 0;   ///< The capacity for `ask` and `granted`, and the length for `push`.
+  SequenceNumber sequence;   ///< The message's, for `push`.
   Incarnation of_sender;
   Incarnation of_receiver;  ///< For `granted`.
 };

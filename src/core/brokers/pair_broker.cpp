@@ -7,6 +7,7 @@ namespace {
 
 using wire::PairEvent;
 using wire::PairRing;
+using wire::PairStep;
 
 constexpr std::uint64_t largest_first_ring = 64 * kibibyte;
 /// For anything shorter, the further turn of the agent would cost more than the ring saves.
@@ -53,29 +54,62 @@ void PairBroker::note_send(const Endpoint& sender, wire::Slot receiver) {
 bool PairBroker::begin_transfer(Endpoint& receiver, const wire::FetchCommand& fetch) {
   const wire::PeerId source = fetch.ticket.source;
   const std::uint64_t length = std::min(fetch.length, fetch.buffer.length);
-  if (fetch.is_attended == 0 || source.machine != receiver.id.machine ||
-      length < shortest_transfer || fetch.condition != wire::FetchCondition::always) {
+  if (fetch.is_attended == 0 || length < shortest_transfer ||
+      fetch.condition != wire::FetchCondition::always) {
     return false;
   }
   if (length > longest_usual_transfer &&
       (receiver.unfinished > 1 || environment_.host.has_spare_cores()))
     return false;
-  const Ring* ring = find({source, receiver.id.slot});
-  if (ring == nullptr || ring->is_revoked || ring->is_unused || ring->capacity < shortest_transfer)
+  const Ends ends{source, receiver.id.slot};
+  const Ring* ring = find(ends);
+  if (ring == nullptr || ring->is_revoked || ring->is_unused ||
+      ring->capacity < shortest_transfer || !may_talk(source, ring->sender, receiver)) {
     return false;
-  Endpoint* sender = local_sender(source, ring->sender);
-  const auto send = sender_.waiting_send(directory_.self(), fetch.ticket.sequence);
-  if (sender == nullptr || !send || !may_talk(source, ring->sender, receiver) ||
-      !environment_.host.should_push(*sender->session, send->second))
-    return false;
-  const auto notice = [length, serial = ++last_serial_](PairEvent event, wire::RequestId request,
-                                                        wire::Extent buffer) {
-    return wire::PairNotice{
-        .event = event, .number = serial, .buffer = buffer.part(0, length), .request = request};
-  };
-  tell(receiver, source, notice(PairEvent::pull, fetch.request, fetch.buffer));
-  tell(*sender, receiver.id, notice(PairEvent::push, send->first, send->second));
+  }
+  const wire::PairFrame push{.step = PairStep::push,
+                             .number = ++last_serial_,
+                             .bytes = length,
+                             .sequence = fetch.ticket.sequence,
+                             .of_sender = ring->sender};
+  Endpoint* local = local_sender(source, ring->sender);
+  if (local != nullptr && !notice_of_push(*local, receiver.id, push)) return false;
+  tell(receiver, source,
+       {.event = PairEvent::pull,
+        .number = push.number,
+        .buffer = fetch.buffer.part(0, length),
+        .request = fetch.request});
+  pass_on(source.machine, ends, push);
   return true;
+}
+
+std::optional<wire::PairNotice> PairBroker::notice_of_push(Endpoint& sender, wire::PeerId receiver,
+                                                           const wire::PairFrame& push) {
+  const auto send = sender_.waiting_send(sender, receiver, push.sequence);
+  if (!send || push.bytes > send->second.length || !outlets_.may_pair(sender, receiver) ||
+      !environment_.host.should_push(*sender.session, send->second)) {
+    return std::nullopt;
+  }
+  return {{.event = PairEvent::push,
+           .number = push.number,
+           .buffer = send->second.part(0, push.bytes),
+           .request = send->first}};
+}
+
+void PairBroker::steer_transfer(wire::MachineId other, wire::PairFrame frame) {
+  const wire::PairNotice halt{.event = PairEvent::halt, .number = frame.number};
+  const Ends ends{{other, frame.sender}, frame.receiver};
+  if (frame.step == PairStep::decline) {
+    if (find(ends) != nullptr) tell(*endpoints_.in(ends.receiver), ends.sender, halt);
+    return;
+  }
+  const wire::PeerId receiver{other, frame.receiver};
+  if (Endpoint* sender = local_sender({directory_.self().id, frame.sender}, frame.of_sender)) {
+    const auto notice =
+        frame.step == PairStep::push ? notice_of_push(*sender, receiver, frame) : halt;
+    if (notice) return tell(*sender, receiver, *notice);
+  }
+  if (std::exchange(frame.step, PairStep::decline) == PairStep::push) pass_on(other, ends, frame);
 }
 
 void PairBroker::end_transfer(Endpoint& receiver, const wire::PairCommand& command) {
@@ -84,22 +118,25 @@ void PairBroker::end_transfer(Endpoint& receiver, const wire::PairCommand& comma
   if (record.place != RequestRecord::Place::puller ||
       !puller_.take_over(record.index, command.peer, command.bytes))
     return;
-  if (Endpoint* sender = endpoints_.in(command.peer.slot))
-    tell(*sender, receiver.id, {.event = PairEvent::halt, .number = command.number});
+  const Ends ends{command.peer, receiver.id.slot};
+  if (const Member* sender = directory_.find(command.peer)) {
+    pass_on(command.peer.machine, ends, {.step = PairStep::halt, .number = command.number, .of_sender = sender->incarnation});
+  }
 }
 
 bool PairBroker::receive(const Machine& machine, const wire::PairFrame& frame) {
-  using wire::PairStep;
-  if (frame.step > PairStep::closed || !directory_.is_sibling(machine.id)) return false;
+  if (frame.step > PairStep::decline || !directory_.is_sibling(machine.id)) return false;
   const Ends ends{{machine.id, frame.sender}, frame.receiver};
-  if (frame.step >= PairStep::granted) {
+  if (frame.step >= PairStep::push) {
+    steer_transfer(machine.id, frame);
+  } else if (frame.step >= PairStep::granted) {
     outlets_.receive(machine, frame);
   } else if (frame.step == PairStep::wake) {
     wake(ends);
   } else if (frame.step == PairStep::admit) {
     const Ring* ring = find(ends);
     if (ring != nullptr && ring->sender == frame.of_sender) admit(ends, *ring, frame.number);
-  } else if (!grant(ends, frame.of_sender, frame.capacity, 0)) {
+  } else if (!grant(ends, frame.of_sender, frame.bytes, 0)) {
     tell_sender(ends, frame.of_sender, {.event = PairEvent::refused});
   }
   return true;
@@ -293,16 +330,21 @@ void PairBroker::tell_sender(Ends ends, Incarnation sender, const wire::PairNoti
   if (Endpoint* local = local_sender(ends.sender, sender))
     return tell(*local, {ends.sender.machine, ends.receiver}, notice);
   if (!directory_.is_sibling(ends.sender.machine)) return;
-  const wire::PairStep step = notice.event == PairEvent::granted   ? wire::PairStep::granted
-                              : notice.event == PairEvent::refused ? wire::PairStep::refused
-                                                                   : wire::PairStep::closed;
-  links_.reply(directory_[ends.sender.machine], wire::PairFrame{.step = step,
-                                                                .sender = ends.sender.slot,
-                                                                .receiver = ends.receiver,
-                                                                .number = notice.number,
-                                                                .capacity = notice.capacity,
-                                                                .of_sender = sender,
-                                                                .of_receiver = notice.incarnation});
+  const PairStep step = notice.event == PairEvent::granted   ? PairStep::granted
+                        : notice.event == PairEvent::refused ? PairStep::refused
+                                                             : PairStep::closed;
+  pass_on(ends.sender.machine, ends, {.step = step,
+                    .number = notice.number,
+                    .bytes = notice.capacity,
+                    .of_sender = sender,
+                    .of_receiver = notice.incarnation});
+}
+
+void PairBroker::pass_on(wire::MachineId engine, Ends ends, wire::PairFrame frame) {
+  frame.sender = ends.sender.slot;
+  frame.receiver = ends.receiver;
+  directory_.is_sibling(engine) ? links_.reply(directory_[engine], frame)
+                                : steer_transfer(engine, frame);
 }
 
 }  // namespace orrery::core

@@ -68,6 +68,10 @@ class PairBroker : EnginePart {
   bool grant(Ends ends, Incarnation sender, std::uint64_t wanted, std::uint64_t sends);
   void admit(Ends ends, const Ring& ring, std::uint64_t sends);
   void wake(Ends ends);
+  std::optional<wire::PairNotice> notice_of_push(Endpoint& sender, wire::PeerId receiver,
+                                                 const wire::PairFrame& push);
+  /// For a `push`, `halt` or `decline` from the other end's engine, which may be this one.
+  void steer_transfer(wire::MachineId other, wire::PairFrame frame);
   void end_transfer(Endpoint& receiver, const wire::PairCommand& command);
   void close(Endpoint& receiver, const wire::PairCommand& command);
   [[nodiscard]] std::uint64_t capacity_limit() const {
@@ -86,6 +90,7 @@ class PairBroker : EnginePart {
   Ring* find(Ends ends);
   void tell(Endpoint& endpoint, wire::PeerId peer, wire::PairNotice notice);
   void tell_sender(Ends ends, Incarnation sender, const wire::PairNotice& notice);
+  void pass_on(wire::MachineId engine, Ends ends, wire::PairFrame frame);
 
   Admission& admission_;
   Sender& sender_;

@@ -28,7 +28,7 @@ bool PairOutlets::ask(Endpoint& sender, const wire::PairCommand& command) {
   if (sender_of(ends, outlet) != &sender) outlet = {directory_.find(sender.id)->incarnation};
   if (std::exchange(outlet.has_asked, true)) return false;
   outlet.sends = command.number;
-  write(ends, {.step = PairStep::ask, .capacity = command.bytes, .of_sender = outlet.sender});
+  write(ends, {.step = PairStep::ask, .bytes = command.bytes, .of_sender = outlet.sender});
   return true;
 }
 
@@ -48,7 +48,7 @@ void PairOutlets::receive(const Machine& machine, const wire::PairFrame& frame) 
   if (sender == nullptr) return;
   wire::PairNotice notice{.event = PairEvent::granted,
                           .peer = ends.second,
-                          .capacity = static_cast<std::uint32_t>(frame.capacity),
+                          .capacity = static_cast<std::uint32_t>(frame.bytes),
                           .number = frame.number,
                           .incarnation = frame.of_receiver};
   if (frame.step == PairStep::closed) {

@@ -31,6 +31,7 @@ void RingTransfers::decline_push(const wire::PairNotice& notice) {
 
 void RingTransfers::halt(const wire::PairNotice& notice) {
   remove_from(pushes_, [&](const Transfer& transfer) { return transfer.serial == notice.number; });
+  take_chunk(notice.peer, notice.number, 0, {});
   publish();
 }
 

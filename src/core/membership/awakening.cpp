@@ -1,5 +1,7 @@
 #include "core/membership/awakening.hpp"
 
+#include <ranges>
+
 #include "wire/job_table.hpp"
 
 namespace orrery::core {
@@ -35,6 +37,9 @@ Awakening::Awakening(const DetectorPart& common, Instant now)
     if (was_in_touch && (machine->neighbour || machine->link.is_in_use()))
       witnesses_.push_back({machine});
   }
+  // Siblings have been paused with this engine whatever the others did, so they are a last resort.
+  const auto is_sibling = [&](const Witness& witness) { return directory_.is_sibling(witness.machine->id); };
+  if (!std::ranges::all_of(witnesses_, is_sibling)) std::erase_if(witnesses_, is_sibling);
   std::ranges::stable_partition(witnesses_,
                                 [](const Witness& witness) { return witness.machine->neighbour; });
   witnesses_.resize(std::min(witnesses_.size(), most_witnesses));
@@ -103,8 +108,12 @@ bool Awakening::is_settled(Instant now) const {
 }
 
 Duration Awakening::end(Instant now) {
-  const auto missing = std::ranges::count(witnesses_, Sign::none, &Witness::sign);
-  if (suspension(woke_at_) < timing::shortest_suspension || 2 * missing > std::ssize(witnesses_)) {
+  // A machine has one vote, however many of its engines have been asked.
+  std::map<wire::MachineId, int> votes;
+  for (const auto& [machine, sign] : witnesses_)
+    votes[directory_.engines().machine_of(machine->id)] |= sign != Sign::none ? 1 : 0;
+  const auto missing = std::ranges::count(votes | std::views::values, 0);
+  if (suspension(woke_at_) < timing::shortest_suspension || 2 * missing > std::ssize(votes)) {
     environment_.clock.note_inputs_held_until(now + environment_.clock.skipped());
     return {};
   }

@@ -103,6 +103,12 @@ class Directory {
   [[nodiscard]] bool is_sibling(wire::MachineId id) const {
     return engines().are_siblings(id, self_);
   }
+  /// Whether the way there passes no port.
+  [[nodiscard]] bool is_local(wire::MachineId id) const { return id == self_ || is_sibling(id); }
+  /// How many paths between engines may share a port with the one to that, itself included.
+  [[nodiscard]] std::size_t paths_beside(wire::MachineId id) const {
+    return is_local(id) ? 1 : job_size() * engines().per_machine();
+  }
   [[nodiscard]] bool is_large_job() const { return job_size() > few_machines; }
   [[nodiscard]] bool in_job(wire::MachineId id) const { return id.value < job_size(); }
   [[nodiscard]] std::uint16_t ranks_on(wire::MachineId id) const {

@@ -15,7 +15,7 @@ constexpr std::size_t spare_entries = 4096;
 
 bool Collector::add(Endpoint& endpoint, const Machine& machine, Context context,
                     const wire::Ticket& ticket, std::uint64_t length, bool waits_for_tick) {
-  Route& route = routes_.try_emplace(machine.id, directory_.is_self(machine)).first->second;
+  Route& route = routes_.try_emplace(machine.id, directory_.is_local(machine.id)).first->second;
   const Note note{&endpoint, ticket, context, static_cast<std::uint32_t>(length), environment_.now};
   const auto [added, is_new] = route.notes.try_emplace(ticket.sequence, note);
   if (!is_new) return false;
@@ -79,7 +79,7 @@ bool Collector::receive(Machine& machine, const wire::DataFrame& frame, ByteView
 
 void Collector::flush() {
   if (turns_.empty()) return;
-  ingress_.expire(environment_.now);
+  ingress_.expire(environment_.now, turns_.size());
   for (std::size_t passed = 0; passed < turns_.size();) {
     Machine& machine = directory_[turns_.front()];
     turns_.pop_front();

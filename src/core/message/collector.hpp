@@ -88,7 +88,7 @@ class Collector : EnginePart {
   bool store(Machine& machine, Route& route, Notes::iterator note, ByteView payload);
 
   Admission& admission_;
-  IngressScheduler ingress_;
+  IngressScheduler ingress_{&environment_.host.budgets().collected};
   std::map<wire::MachineId, Route> routes_;
   std::deque<wire::MachineId> turns_;  ///< Those with notes that have not been asked for.
   bool has_put_off_ = false;

@@ -41,7 +41,7 @@ struct LinkFacts {
   bool local = false;
   Duration round_trip{};
   double bytes_per_second = 0;
-  std::size_t machines = 1;  ///< In the job.
+  std::size_t machines = 1;  ///< As in `Directory::paths_beside`.
 };
 
 /// The sizes at which the choice changes on one link.

@@ -82,8 +82,8 @@ void Sender::send(Endpoint& endpoint, const wire::SendCommand& command, ByteView
 
 Protocol Sender::propose_access(wire::PeerId peer, std::uint64_t length) const {
   const bool too_long = environment_.settings.protocol == Protocol::automatic &&
-                        peer.machine != directory_.self().id &&
-                        length > unasked_share(directory_.job_size());
+                        !directory_.is_local(peer.machine) &&
+                        length > unasked_share(directory_.paths_beside(peer.machine));
   return propose(environment_.settings, too_long ? Protocol::pull : Protocol::automatic, length);
 }
 
@@ -167,16 +167,10 @@ const Sender::Route* Sender::find_route(const Machine& machine) const {
   return machine.id.value < routes_.size() ? routes_[machine.id.value].get() : nullptr;
 }
 
-Sender::Route Sender::fresh_route(wire::MachineId machine) const {
-  const std::size_t sharers = machine == directory_.self().id ? 1 : directory_.job_size();
-  // A halo may wait for its own window to come back, and then behind the others' next ones.
-  return Route(unasked_share(sharers) / 2);
-}
-
 Sender::Route& Sender::route_to(wire::MachineId machine) {
   if (machine.value >= routes_.size()) routes_.resize(machine.value + 1);
   std::unique_ptr<Route>& route = routes_[machine.value];
-  if (!route) route = std::make_unique<Route>(fresh_route(machine));
+  if (!route) route = std::make_unique<Route>(directory_.paths_beside(machine));
   return *route;
 }
 
@@ -223,7 +217,7 @@ bool Sender::has_room(const Machine& machine, const Route& route, const Outgoing
     if (line.declined || !with_payload || operation.abandoned) return true;
     if (operation.endpoint == nullptr || bytes_in_hand(operation, {}).empty()) return true;
     if (!operation.automatic) return envelope->proposal != Protocol::eager;
-    return route.is_backed_up(environment_.now) || length > unasked_share(directory_.job_size());
+    return route.is_backed_up(environment_.now) || length > unasked_share(route.paths);
   };
   if (!middling || stays_behind()) return route.window.has_room();
   return route.window.has_room_for(length + Route::reserved_bytes);
@@ -307,8 +301,8 @@ void Sender::bring_up_access(Route& route) {
 }
 
 /// With hundreds of machines, one such payload from each is all the queue that a port can afford.
-bool Sender::is_one_too_many(const Route& route, std::uint64_t length) const {
-  return route.narrow && length > unasked_share(directory_.job_size()) / 2 &&
+bool Sender::is_one_too_many(const Route& route, std::uint64_t length) {
+  return route.narrow && length > unasked_share(route.paths) / 2 &&
          !route.window.has_room_for(length);
 }
 
@@ -392,7 +386,7 @@ Choice Sender::choose(const Machine& machine, const Route& route, const Outgoing
   }
   return selector_.choose(*operation.endpoint->session, operation.buffer,
                           {directory_.is_self(machine), machine.lease.round_trip(),
-                           route.rate.bytes_per_second(environment_.now), directory_.job_size()},
+                           route.rate.bytes_per_second(environment_.now), route.paths},
                           load);
 }
 
@@ -463,7 +457,7 @@ void Sender::append_envelope(Machine& machine, const Route& route, const Line& l
     collectable = 1;
   }
   if (operation.automatic && envelope.proposal == Protocol::eager &&
-      is_past_share(route.window, envelope.length, directory_.job_size())) {
+      is_past_share(route.window, envelope.length, route.paths)) {
     envelope.proposal = Protocol::pipeline;
     collectable = 1;
   }

@@ -94,7 +94,7 @@ class Sender : EnginePart {
   /// The request and the buffer of a send that waits to be fetched. Nothing if it has a protocol of
   /// its own, or is buffer-only.
   std::optional<std::pair<wire::RequestId, wire::Extent>> waiting_send(
-      const Machine& machine, wire::SequenceNumber sequence);
+      const Endpoint& sender, wire::PeerId receiver, wire::SequenceNumber sequence);
   [[nodiscard]] wire::PeerId peer_of(PoolIndex loan) const { return operations_[loan].report.peer; }
   /// Whether the operation of a loan has not been aborted or answered since.
   [[nodiscard]] bool is_on_offer(PoolIndex loan) const {
@@ -257,9 +257,11 @@ class Sender : EnginePart {
     static constexpr std::uint64_t reserved_bytes = 16 * kibibyte;
     static constexpr std::size_t lasting_lines = 256;
 
-    /// The share is what may be sent before anything is known of the other machine's port.
-    explicit Route(std::uint64_t share)
-        : narrow(share < always_eager_limit),
+    /// The share is what may be sent before anything is known of the other machine's port. A halo
+    /// may wait for its own window to come back, and then behind the others' next ones.
+    explicit Route(std::size_t sharers) : Route(sharers, unasked_share(sharers) / 2) {}
+    Route(std::size_t sharers, std::uint64_t share)
+        : paths(sharers), narrow(share < always_eager_limit),
           window({.least_bytes = std::min(share, least_window_bytes),
                   .first_bytes = std::min(share, least_window_bytes),
                   .most_bytes = 2 * mebibyte,
@@ -267,6 +269,7 @@ class Sender : EnginePart {
                   .least_bytes_if_overloaded = least_window_bytes,
                   .most_first_bytes = share}) {}
 
+    std::size_t paths;  ///< As in `Directory::paths_beside`.
     bool narrow;  ///< Whether the job is so large that one small payload may overfill the first
                   ///< window.
     std::deque<Line> lines{1};  ///< One-sided operations first, then messages by slot.
@@ -298,7 +301,6 @@ class Sender : EnginePart {
     }
   };
 
-  [[nodiscard]] Route fresh_route(wire::MachineId machine) const;
   Route& route_to(wire::MachineId machine);
   [[nodiscard]] const Route* find_route(const Machine& machine) const;
   [[nodiscard]] Duration queueing_in(const Route& route) const;
@@ -314,7 +316,7 @@ class Sender : EnginePart {
   void send_waiting(Machine& machine, Route& route, Line& line);
   const Outgoing* look_ahead(const PoolQueue& queue) const;
   void bring_up_access(Route& route);
-  [[nodiscard]] bool is_one_too_many(const Route& route, std::uint64_t length) const;
+  [[nodiscard]] static bool is_one_too_many(const Route& route, std::uint64_t length);
   [[nodiscard]] bool is_in_the_way(const Route& route, std::uint64_t length) const;
   void give_turn(Machine& machine, Route& route, Line& line);
   [[nodiscard]] bool link_is_idle(const Machine& machine, const Route& route) const;

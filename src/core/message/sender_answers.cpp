@@ -129,12 +129,12 @@ std::optional<Sender::Loan> Sender::lend(Machine& machine, wire::SequenceNumber 
 }
 
 std::optional<std::pair<wire::RequestId, wire::Extent>> Sender::waiting_send(
-    const Machine& machine, wire::SequenceNumber sequence) {
-  const Route& route = route_to(machine.id);
+    const Endpoint& sender, wire::PeerId receiver, wire::SequenceNumber sequence) {
+  const Route& route = route_to(receiver.machine);
   const auto parked = route.parked.find(sequence.value);
   if (parked == route.parked.end() || !is_on_offer(parked->second)) return std::nullopt;
   const Outgoing& send = operations_[parked->second];
-  if (!send.automatic || send.unawaited || send.endpoint == nullptr) return std::nullopt;
+  if (!send.automatic || send.unawaited || send.endpoint != &sender) return std::nullopt;
   return std::pair{send.report.request, send.buffer};
 }
 
@@ -327,7 +327,7 @@ void Sender::abort(Machine& machine, Cause cause) {
   for (auto& [slot, line] : route.later_lines) empty_out(line);
   while (!route.accesses.empty()) remove(route.accesses.pop());
   const bool listed = route.listed;
-  route = fresh_route(machine.id);
+  route = Route(route.paths);
   route.listed = listed;
 }
 

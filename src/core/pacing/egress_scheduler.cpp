@@ -11,7 +11,7 @@ constexpr Duration presumed_lost = 500ms;
 }  // namespace
 
 void EgressScheduler::offer(Machine& machine, const SliceJob& job, const wire::FetchFrame& fetch) {
-  if (directory_.is_self(machine)) return environment_.network.send_slice(machine.id, job);
+  if (directory_.is_local(machine.id)) return environment_.network.send_slice(machine.id, job);
   Route& route = routes_.try_emplace(machine.id, &machine).first->second;
   if (!route.has_slices()) listed_.push_back(&route);
   const bool left_behind = fetch.offset + fetch.reach <= eager_limit;
@@ -47,7 +47,9 @@ bool EgressScheduler::receive(Machine& machine, const wire::SliceAckFrame& frame
 
 void EgressScheduler::flush() {
   if (listed_.empty()) return;
-  port_.expire(environment_.now);
+  std::size_t waiting = 0;
+  for (const Route* route : listed_) waiting += route->transfers;
+  port_.expire(environment_.now, waiting);
   while (Route* next = next_to_send()) send(*next);
   for (Route* route : listed_) {
     if (port_.needs_probe(route->user)) probe(*route);

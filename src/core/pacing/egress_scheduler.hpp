@@ -70,7 +70,7 @@ class EgressScheduler {
   Directory& directory_;
   Links& links_;
   const Sender& sender_;
-  FairShare port_;
+  FairShare port_{&environment_.host.budgets().outgoing};
   std::map<wire::MachineId, Route> routes_;
   std::vector<Route*> listed_;  ///< Those with slices waiting.
 };

@@ -14,7 +14,7 @@ constexpr Duration short_round_trip = 2ms;
 
 }  // namespace
 
-void FairShare::expire(Instant now) {
+void FairShare::expire(Instant now, std::size_t waiting) {
   for (std::size_t index = holders_.size(); index-- > 0;) {
     User& user = *holders_[index];
     const Instant due = user.heard_at_ + overdue_after + user.round_trip_ * 3 / 2;
@@ -26,14 +26,25 @@ void FairShare::expire(Instant now) {
   now_ = now;
   neediest_ = nullptr;
   overtaken_bytes_ = 0;
+  std::uint64_t holding = 0;
   for (const User* user : holders_) {
+    holding += user->transfers_;
     if (user->heard_at_ <= overtaken_until_) overtaken_bytes_ += user->held_bytes_;
     if (user->late_ &&
         (neediest_ == nullptr || user->bytes_per_transfer() < neediest_->bytes_per_transfer()))
       neediest_ = user;
   }
-  if (holders_.size() > 1) shared_at_ = now;
+  transfers_ = std::max<std::uint64_t>({holding, waiting, 1});
+  tell_siblings();
+  all_transfers_ = transfers_ + (of_all_engines_ != nullptr ? *of_all_engines_ - told_ : 0);
+  if (holders_.size() > 1 || all_transfers_ > transfers_) shared_at_ = now;
   shared_ = now - shared_at_ < sharing_remembered;
+}
+
+/// An engine with nothing under way may have no further round, so its transfers don't count.
+void FairShare::tell_siblings() {
+  const std::uint64_t before = std::exchange(told_, holders_.empty() ? 0 : transfers_);
+  if (of_all_engines_ != nullptr && told_ != before) *of_all_engines_ += told_ - before;
 }
 
 bool FairShare::is_alone(const User& user) const {
@@ -42,10 +53,11 @@ bool FairShare::is_alone(const User& user) const {
 
 bool FairShare::has_room(const User& user) const {
   // One slow user can fill the window by itself, and must not keep a second from starting.
-  if (congestion_window_.has_room() || is_alone(user) || (user.is_idle() && holders_.size() < 2))
+  const std::uint64_t used = congestion_window_.used_bytes();
+  if (used < window_bytes() || is_alone(user) || (user.is_idle() && holders_.size() < 2))
     return true;
   return user.landed_on_time_ && has_just_landed(user) && user.heard_at_ > overtaken_until_ &&
-         congestion_window_.used_bytes() < congestion_window_.window_bytes() + overtaken_bytes_;
+         used < window_bytes() + overtaken_bytes_;
 }
 
 bool FairShare::is_untried(const User& user) const {
@@ -84,6 +96,7 @@ void FairShare::take(User& user, std::uint64_t bytes, std::size_t transfers, Ins
   if (user.silent_) return;
   if (user.held_bytes_ == 0) {
     holders_.push_back(&user);
+    tell_siblings();
     user.late_ = false;
     user.heard_at_ = now;
   }
@@ -93,6 +106,8 @@ void FairShare::take(User& user, std::uint64_t bytes, std::size_t transfers, Ins
 
 void FairShare::landed(User& user, std::uint64_t bytes, Instant taken_at, Instant now) {
   const Duration turnaround = now - taken_at;
+  // The window is the whole port's, so these bytes stand for the other engines' too.
+  bytes = bytes * all_transfers_ / transfers_;
   if (!user.silent_) congestion_window_.measure(bytes, now);
   user.heard_at_ = now;
   user.silent_ = false;
@@ -108,7 +123,8 @@ void FairShare::landed(User& user, std::uint64_t bytes, Instant taken_at, Instan
   } else if (on_time_at_ > taken_at + turnaround / 2 || is_alone(user)) {
     return;
   }
-  congestion_window_.resize(bytes, turnaround, user.round_trip_);
+  congestion_window_.resize(bytes, turnaround, user.round_trip_,
+ congestion_window_.window_bytes() - window_bytes());
 }
 
 void FairShare::give_back(User& user, std::uint64_t bytes) {
@@ -138,6 +154,7 @@ void FairShare::let_go(User& user, std::uint64_t bytes) {
   user.held_bytes_ -= bytes;
   if (user.held_bytes_ > 0) return;
   std::erase(holders_, &user);
+  tell_siblings();
   if (neediest_ == &user) neediest_ = nullptr;
 }
 

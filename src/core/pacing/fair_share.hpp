@@ -4,10 +4,13 @@
 // served in proportion to their transfers, so each transfer gets an equal share wherever its other
 // end is. A machine that has the port to itself is not held back here: the port may be the
 // bottleneck at its own end, and the window there can share it out only if this one stands aside.
+//
+// Each engine of an agent has such a window, and uses the part that its transfers are of all.
 #pragma once
 
 #include <vector>
 
+#include "core/budgets.hpp"
 #include "core/pacing/congestion_window.hpp"
 
 namespace orrery::core {
@@ -42,9 +45,11 @@ class FairShare {
     bool awaits_answer_ = false;  ///< To that probe.
   };
 
-  /// Before each round of turns. Takes back what silent users hold, so that a dead or paused peer
-  /// delays nobody for long.
-  void expire(Instant now);
+  explicit FairShare(SharedCount* of_all_engines = nullptr) : of_all_engines_(of_all_engines) {}
+
+  /// Before each round of turns, for which so many transfers wait. Takes back what silent users
+  /// hold, so that a dead or paused peer delays nobody for long.
+  void expire(Instant now, std::size_t waiting = 0);
 
   [[nodiscard]] bool is_alone(const User& user) const;
   [[nodiscard]] bool has_room(const User& user) const;
@@ -61,7 +66,9 @@ class FairShare {
   [[nodiscard]] bool is_unheard(const User& user) const {
     return user.awaits_answer_ && user.probed_at_ <= overtaken_until_;
   }
-  [[nodiscard]] std::uint64_t window_bytes() const { return congestion_window_.window_bytes(); }
+  [[nodiscard]] std::uint64_t window_bytes() const {
+    return congestion_window_.window_bytes() * transfers_ / all_transfers_;
+  }
 
   void note_overload(bool host_overloaded) { congestion_window_.note_overload(host_overloaded); }
   /// Before `take`.
@@ -78,12 +85,17 @@ class FairShare {
  private:
   [[nodiscard]] bool has_just_landed(const User& user) const;
   void let_go(User& user, std::uint64_t bytes);
+  void tell_siblings();
 
   CongestionWindow congestion_window_{{.least_bytes = 256 * kibibyte,
                                        .first_bytes = mebibyte,
                                        .most_bytes = 32 * mebibyte,
                                        .queueing = 3500us,
                                        .leeway = 400us}};
+  SharedCount* of_all_engines_;
+  std::uint64_t transfers_ = 1;
+  std::uint64_t all_transfers_ = 1;  ///< With those of the other engines.
+  std::uint64_t told_ = 0;           ///< This engine's part of the shared count.
   std::vector<User*> holders_;
   const User* neediest_ = nullptr;  ///< A holder.
   std::uint64_t served_ = 0;

@@ -40,8 +40,9 @@ class IngressScheduler {
     FairShare::User user_;
   };
 
-  /// Takes back what silent sources hold, so that a dead or paused peer delays nobody for long.
-  void expire(Instant now) { port_.expire(now); }
+  // These two are as in FairShare.
+  explicit IngressScheduler(SharedCount* of_all_engines = nullptr) : port_(of_all_engines) {}
+  void expire(Instant now, std::size_t waiting = 0) { port_.expire(now, waiting); }
 
   /// Before a source is asked for a slice. The round trip is the latest measured.
   void wake(Source& source, Instant now, Duration round_trip);

@@ -33,7 +33,7 @@ void Puller::start(const Pull& pull, ByteView payload) {
     request.index = index;
   }
   Machine& source = directory_[pull.report.peer.machine];
-  const std::size_t sharers = directory_.is_self(source) ? 1 : directory_.job_size();
+  const std::size_t sharers = directory_.paths_beside(source.id);
   transfers_[index].small = pull.proposal != Protocol::pull &&
                             pull.target.length <= std::min(eager_limit, unasked_share(sharers));
   // Pings are few, and those of a job's start are often slow, so the quickest slice counts too.
@@ -57,6 +57,8 @@ bool Puller::take_over(PoolIndex index, wire::PeerId source, std::uint64_t copie
   if (transfer.pull.report.peer != source || !std::exchange(transfer.pull.is_left_to_ranks, false))
     return false;
   transfer.asked = std::min(copied, transfer.pull.target.length);
+  // No page has been lent for what the ranks have copied.
+  if (!transfer.wants_more()) transfer.confirmation = Confirmation::needless;
   review(index);
   return true;
 }
@@ -246,7 +248,7 @@ void Puller::interrupt(Machine& machine) {
 }
 
 Puller::Route& Puller::route_from(wire::MachineId machine) {
-  return routes_.try_emplace(machine, machine == directory_.self().id).first->second;
+  return routes_.try_emplace(machine, directory_.is_local(machine)).first->second;
 }
 
 std::vector<PoolIndex> Puller::transfers_from(wire::PeerId source) const {

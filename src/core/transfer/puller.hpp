@@ -275,6 +275,7 @@ class Puller final : EnginePart, CopyClient {
   SmallLoad small_load_of_long_links();
   void take_small_turns(Machine& machine, Route& route, std::optional<SmallLoad>& load);
   bool may_take_large_turn(Route& route);
+  std::size_t transfers_at_port();
   bool take_large_turn();
   void probe(Machine& machine, Route& route);
   [[nodiscard]] bool is_catching_up(const Route& route) const;
@@ -312,7 +313,7 @@ class Puller final : EnginePart, CopyClient {
 
   PinCache& pins_;
   Regions& regions_;
-  IngressScheduler ingress_;
+  IngressScheduler ingress_{&environment_.host.budgets().incoming};
   Pool<Transfer> transfers_;
   MachineLists by_machine_;
   std::map<wire::MachineId, Route> routes_;

@@ -66,7 +66,7 @@ void Puller::flush() {
   for (std::size_t index = 0; index < listed_.size(); ++index) {
     take_small_turns(*listed_[index], route_from(listed_[index]->id), load);
   }
-  ingress_.expire(environment_.now);
+  ingress_.expire(environment_.now, transfers_at_port());
   while (take_large_turn()) continue;
   for (Machine* machine : listed_) probe(*machine, route_from(machine->id));
   std::erase_if(listed_, [&](const Machine* machine) {
@@ -128,7 +128,8 @@ void Puller::take_small_turns(Machine& machine, Route& route, std::optional<Smal
   const Duration round_trip = machine.lease.round_trip();
   const std::uint64_t used_before = route.small_window.used_bytes();
   const std::uint64_t on_the_wire = round_trip / 1us * small_bytes_per_microsecond;
-  std::uint64_t share = (small_window_bytes + on_the_wire) / listed_.size();
+  std::uint64_t share =
+      (small_window_bytes + on_the_wire) / listed_.size() / directory_.engines().per_machine();
   if (round_trip > long_round_trip) {
     if (!load) load = small_load_of_long_links();
     // This grows, so it can start from half as much.
@@ -158,15 +159,22 @@ bool Puller::may_take_large_turn(Route& route) {
   return true;
 }
 
+std::size_t Puller::transfers_at_port() {
+  std::size_t transfers = 0;
+  for (const Machine* machine : listed_) {
+    if (can_ask(*machine) && !directory_.is_local(machine->id))
+      transfers += route_from(machine->id).large.size();
+  }
+  return transfers;
+}
+
 /// False if no source may be asked.
 bool Puller::take_large_turn() {
   Machine* next = nullptr;
   Route* next_route = nullptr;
-  std::size_t transfers = 0;
   for (Machine* machine : listed_) {
     Route& route = route_from(machine->id);
     if (route.large.empty() || !can_ask(*machine)) continue;
-    if (!directory_.is_self(*machine)) transfers += route.large.size();
     if (may_take_large_turn(route) &&
         (next == nullptr || IngressScheduler::place_in_line(route.source) <
                                 IngressScheduler::place_in_line(next_route->source))) {
@@ -177,7 +185,7 @@ bool Puller::take_large_turn() {
   if (next == nullptr) return false;
   ingress_.wake(next_route->source, environment_.now, next->lease.round_trip());
   serve(*next, *next_route, next_route->large,
-        ingress_.slice_bytes(next_route->source, next_route->large.size(), transfers));
+        ingress_.slice_bytes(next_route->source, next_route->large.size(), transfers_at_port()));
   return true;
 }
 
