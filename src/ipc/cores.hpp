@@ -46,7 +46,7 @@ class Cores {
   /// Whether there are so many ranks that they wait for the control thread more than they lose to
   /// it. It then pauses less, and ranks give way further. That gained with sixteen.
   [[nodiscard]] bool is_large_machine() const {
-    return layout_ == wire::CoreLayout::full && size() >= 16;
+    return layout_ == wire::CoreLayout::full && (size() >= 16 || std::getenv("X_LARGE"));
   }
   /// How many steps nicer than the agent a rank should be, if they share a core. Five leave it a
   /// quarter of a core that the agent wants all of. With less, it can be kept waiting for a
