@@ -356,7 +356,8 @@ bool Agent::copy_a_piece() {
 /// is waiting.
 bool Agent::await_batch(Instant round_start, bool& has_waited) {
   batching_.note_round(std::exchange(operations_, 0));
-  const Duration period = batching_.period();
+  static const int percent = std::getenv("X_PERIOD") ? std::atoi(std::getenv("X_PERIOD")) : 100;
+  const Duration period = batching_.period() * percent / 100;
   // However long a round takes, the rank gets its core back for half a period.
   const Duration delay = std::max(period - (Clock::now() - round_start), period / 2);
   has_waited = period > 0ns && sessions_.prepare_to_batch();

@@ -198,7 +198,7 @@ bool CopyWorkers::has_enough_at_work(Instant now) const {
     return worker.is_at_work() && now - worker.assigned_at.load() < late_after;
   });
   return std::cmp_greater_equal(at_work,
-                                std::max(least_at_once, cores_.size() / cores_per_worker_at_once));
+                                std::max(std::size_t{std::getenv("X_ONCE") ? std::size_t{2} : least_at_once}, cores_.size() / cores_per_worker_at_once));
 }
 
 /// Null if there is none. The worker that is `awake` needs no wake-up, and so is preferred a
