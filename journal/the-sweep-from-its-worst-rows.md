@@ -75,6 +75,9 @@ The full Larkspur step took 512 to 538 ms before, and 510 to 519 after. Through 
 
 **One run at 1x8 with both changes had not ended after 120 s,** where 25 are usual, and left no log. The cause is unknown. Another 17 there, with a debugger standing by, and five at 1x4 all ended in time.
 
+A second search found no hang in 18 more runs with new seeds. The 13 that mostly ran alone took 20 to 30 s. Those that shared them with a second job took up to 92 s, so shared cores may explain the one run, but that is not shown.
+Loops of only `MPI_Test` or `MPI_Iprobe` also ended beside file requests, generalized requests, `MPI_Comm_idup`, nonblocking collectives, passive windows, buffered sends and a lost rank.
+
 ## What was taken out again
 
 | Trial | Result |
