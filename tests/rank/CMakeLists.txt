@@ -140,8 +140,13 @@ conformance(engines ${usual} LAUNCH --machines 2 --ranks-per-machine 3 ${engines
 # The one that counts bytes has a job of its own, as another engine's counts are up to a tick old.
 conformance(engines.segments Segments*-*.BlocksOf* LAUNCH --machines 1 --ranks-per-machine 5 ${engines})
 conformance(engines.segment_blocks Segments.BlocksOf* LAUNCH --machines 1 --ranks-per-machine 5 ${engines})
-conformance(engines.machine Engines* LAUNCH --machines 2 --ranks-per-machine 2 ${engines}
+conformance(engines.machine Engines.* LAUNCH --machines 2 --ranks-per-machine 2 ${engines}
             ORRERY_PINNED_BYTES=16M ORRERY_ENVELOPE_LIMIT=1024 ORRERY_DIRECT_CONNECTIONS=off)
+conformance(engines.stripes EnginesOfPair*:Stripes* LAUNCH --machines 1 --ranks-per-machine 2 ${engines})
+foreach(fault Sender Receiver)
+  conformance(engines.stripes.${fault} FaultOfStripes.Lost${fault} LAUNCH --machines 1 --ranks-per-machine 2
+              --on-failure continue ${engines})
+endforeach()
 foreach(fault DeadReceiver NoSend DyingSender)
   conformance(engines.pair.${fault} FaultOfPair.${fault}* LAUNCH ${one_machine} --on-failure continue
               SETTINGS ORRERY_ENGINES=3)

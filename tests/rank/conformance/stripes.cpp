@@ -168,6 +168,40 @@ TEST_F(Stripes, KeepTheOrderOfEachContextThroughAnyOtherCall) {
   play([&] { start(true, 120); }, [&] { start(false, 120); });
 }
 
+/// For two ranks of one machine, each of which has an engine of its own.
+using EnginesOfPair = Conformance;
+
+/// The sends go round the contexts, so all of these ask for their rings at once. The receiver takes
+/// one context after the other.
+TEST_F(EnginesOfPair, GiveEachContextItsOwnRing) {
+  constexpr std::uint64_t context_count = 12;
+  constexpr std::uint64_t burst = context_count * 2 * window;
+  std::vector<Group> groups;
+  while (groups.size() < context_count) groups.push_back(must(group.with_context(fresh_context())));
+  for (std::uint64_t first = 0; first < 20 * burst; first += burst) {
+    std::vector<std::uint64_t> numbers(burst);
+    const auto send = [&] {
+      std::vector<Request> sends;
+      for (std::uint64_t place = 0; place < burst; ++place) {
+        numbers[place] = first + place;
+        sends.push_back(groups[place % context_count].send(receiver, Tag{}, one(numbers[place])));
+      }
+      must(wait_all(sends));
+    };
+    const auto receive = [&] {
+      for (std::uint64_t context = 0; context < context_count; ++context) {
+        for (std::uint64_t place = context; place < burst; place += context_count) {
+          must(groups[context].receive(sender, Tag{}, one(numbers[place])).wait(30s));
+          ASSERT_EQ(numbers[place], first + place);
+        }
+      }
+    };
+    play(send, receive);
+    must(group.barrier());
+  }
+  EXPECT_GT(count_mapped_rings(), context_count);
+}
+
 class FaultOfStripes : public Stripes {
  protected:
   /// SIGUSR1 ends a rank at whatever instruction it is, with a status that doesn't fail the job.
