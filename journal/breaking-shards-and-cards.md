@@ -9,7 +9,7 @@ No wrong answer, lost message or hang showed.
 |---|---|
 | A wait in a stripe ignored `sleep_in_waits()`. With bound ranks, a wait of 3 ms took 640 to 710 us of the core. | Fixed: 36 to 74 us. Only a measurement shows it, so it has no test. Unbound ranks took about 190 us, before and after. |
 | [A card that failed in a suspension](bugs/links/card-that-fails-in-a-suspension-ends-the-job.md) ended the job. | Fixed. |
-| [A first card that passes no TCP](bugs/links/first-card-that-passes-no-tcp-ends-the-job.md) from the start ends the job. | Open. One card does the same. |
+| [A first card that passes no TCP](bugs/links/first-card-that-passes-no-tcp-ends-the-job.md) from the start ended the job. | Fixed. |
 
 ## What held
 

@@ -1,11 +1,13 @@
-# A first card that passes no TCP ends the job
+# A first card that passes no TCP ended the job
 
 **How it showed.** A filter dropped TCP on the first of two cards from before the start. The first send failed in time, with "its machine cannot be reached", as it does with one card.
 
 **Found by.** [A review](../../breaking-shards-and-cards.md).
 
-**Cause.** The path's probes pass, and only an open connection can show a stall. So every dial takes the first card. The same filter is survived if it comes later, or is on another card.
+**Cause.** The path's probes passed, and only an open connection could show a stall. So every dial took the first card. The same filter was survived if it came later, or was on another card.
 
-**Why it is open.** A dial that goes unheard would have to count as a stall, but a full queue of callers looks the same, and that has not been tried at size.
+**Fix.** A path on which three dials in a row fail, while its probes pass, rests for 30 s.
 
-**Test.** The case, which is expected to fail.
+**Cost.** A full queue of callers looks the same, and can rest a good card. That has not been tried at size.
+
+**Test.** The case, which held in five runs of five, and `TwoAgents.LeaveACardOnWhichOnlyDialsFail`.
