@@ -234,6 +234,11 @@ TEST_F(FaultOfStripes, LostSender) {
 
 TEST_F(FaultOfStripes, LostReceiver) {
   lose(receiver);
+  // The death may have caught a buffer-only send. This flush reports that, or else the leave would.
+  if (const auto flushed = job().flush(5s); !flushed) {
+    EXPECT_EQ(flushed.error().cause, Cause::peer_died);
+    EXPECT_EQ(flushed.error().peer, receiver);
+  }
 }
 
 TEST_F(FaultOfStripes, LostAgent) {
