@@ -63,7 +63,7 @@ check_exports() {
   (($(wc -l < names) > 50))
   while read -r name; do
     [[ $name =~ ^(orrery_[a-z_]+)@@ORRERY_0$ ||
-      $name =~ ^orrery::(([A-Z][a-z]+::)?~?[A-Za-z_]+)[^:].*@ORRERY_0$ ]] &&
+      $name =~ ^orrery::(([A-Z][A-Za-z]+::)?~?[A-Za-z_]+)[^:].*@ORRERY_0$ ]] &&
       grep -rqw -- "${BASH_REMATCH[1]##*[:~]}" "$prefix/include" ||
       { echo "$name is exported, and is not in the interface" && exit 1; }
   done < names
