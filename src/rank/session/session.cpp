@@ -285,6 +285,7 @@ Result<> Session::finish_sending() {
   const auto steps_have_ended = [&] { return steps_.have_ended(); };
   if (flushed && wait_until(steps_have_ended, usual_end)) return flushed;
   // A receiver may be waiting for another message first, and must hear that none will come.
+  takes_sends_ = false;
   notify(epoch(), wire::FlushCommand{.is_last = 1});
   Result<> rest = flush(Deadline(forever), forever);
   wait_until(steps_have_ended, Deadline(forever));

@@ -466,6 +466,8 @@ class Session final : ReportSink, TaskSink {
   /// Until a leave begins. Its flush would not cover a later send, and its farewell would cancel
   /// it.
   std::atomic<bool> takes_copies_ = true;
+  /// Once the agent refuses a leaver's sends, a later one must not succeed by a short cut.
+  std::atomic<bool> takes_sends_ = true;
   CopyBudget copy_budget_;
   CopyPool copies_;
   SendPool send_pool_;

@@ -55,6 +55,9 @@ inline RequestState& Session::admit_and_submit(const Intent& intent, Command& co
     // Its completion would stay with the agent, so not even its drop could end.
     if (!refusal && !intent.urgent && reports_.still_starves()) refusal = out_of_memory;
   }
+  if constexpr (std::is_same_v<Command, wire::SendCommand>) {
+    if (!refusal && !takes_sends_) refusal = {Cause::closed};
+  }
   if constexpr (requires { command.context; }) {
     if (!refusal && is_of_broken_group(intent, command.context)) refusal = {Cause::peer_returned};
   }

@@ -32,7 +32,8 @@ bool Session::may_use_ring(const Intent& intent, const wire::SendCommand& comman
   if (channel_->reports_wait.load(std::memory_order_relaxed) != 0 || is_starved()) return false;
   const Refusal refusal =
       intent.buffered ? admit_copy(intent, command.buffer.length) : admit(intent);
-  return !refusal && !is_of_broken_group(intent, command.context) && reports_.pairs() != nullptr;
+  return !refusal && takes_sends_ && !is_of_broken_group(intent, command.context) &&
+         reports_.pairs() != nullptr;
 }
 
 [[gnu::flatten]] Route Session::try_ring(const Intent& intent, const wire::SendCommand& command,

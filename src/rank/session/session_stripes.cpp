@@ -60,7 +60,8 @@ bool Session::give_back_to_stripe(RequestState& request) {
   }
   stripe_hints.sends = false;
   auto held = lock_.lock_stripe(stripe);
-  if (!suits_stripe(intent) || reports_.pairs() == nullptr || !has_sent_) return false;
+  if (!suits_stripe(intent) || reports_.pairs() == nullptr || !has_sent_ || !takes_sends_)
+    return false;
   command.buffer = extent_of(data);
   command.peer = intent.members->table.peer_of(intent.peer);
   if (request != nullptr ? spares_[stripe].first == nullptr
