@@ -69,7 +69,7 @@ class Streamer {
         receives_(context == wildcard_context ? 1 : group_.size()) {}
 
   void run() {
-    for (bool busy = true; !process_.leaving; busy = look() && !process_.resting()) {
+    for (bool busy = true; !process_.leaving; busy = look()) {
       const i64 time = now();
       if (!busy) await();
       mine_ = process_.job.incarnation().value;
@@ -193,7 +193,9 @@ class Streamer {
     bool is_posted = true;
     for (Line& line : receives_) taken += take(line), is_posted &= !line.open.empty();
     for (Line& line : sends_) others += take(line);
-    if (board_.drain && !taken && is_posted && !process_.troubled)
+    if (taken != 0) last_taken_ = time;
+    // Messages whose bytes have stayed with their senders come with gaps between them.
+    if (board_.drain && time > last_taken_ + 300 * ms && is_posted && !process_.troubled)
       board_.emptied[process_.self][context_ - 1] = time;
     return taken + others != 0;
   }
@@ -274,7 +276,7 @@ class Streamer {
   Line readings_;
   std::vector<Record*> fresh_;
   u64 mine_ = 0, at_once_ = 0, bytes_ = 0, reads_ = 0;
-  i64 next_plan_ = 0;
+  i64 next_plan_ = 0, last_taken_ = 0;
   double odd_ = 0;
   short partner_ = 0;
   bool buffered_ = false;
