@@ -2,7 +2,7 @@
 
 [The check](../tests/promises/README.md) ran on the source of a9af1e5e for 19 minutes, on 16 cores of a 32-core EPYC virtual machine. Builds and tests ran on the other cores, at least at first. No seed had been used before, and none was run again.
 
-**In 119 runs, 4,583 faults gave no wrong answer, no lost data and no crash.** Three runs failed, with a false error, a late send, and a feature that wasn't reached. One [breach of order](#a-hole-during-a-leave) was seen shortly before on the same source, and is open.
+**In 119 runs, 4,583 faults gave no wrong answer, no lost data and no crash.** Three runs failed, with a false error, a late send, and a feature that wasn't reached. One [breach of order](#a-hole-during-a-leave) was seen shortly before on the same source. Its fix, 36f1003b, came after the build that was checked, so these runs have not tried it.
 
 The records have 21.8 million operations. Among them, those of busy threads stand for 635 million messages and 27 million reads. Violations of 176 kinds were planted in the records, and none was missed.
 
@@ -77,10 +77,11 @@ Those jobs had 18 and 36 busy threads on two cores, so [waits for cores](bugs/pr
 
 ### A hole during a leave
 
-This has no case, since over 50 small jobs that were written to show it did not. It was seen once, by `run.py --seed 401 --seconds 50 --workload threads --pin full --several .8 --unexpected 262144 --crowded` on two cores.
+It was seen once, by `run.py --seed 401 --seconds 50 --workload threads --pin full --several .8 --unexpected 262144 --crowded` on two cores.
 
 One thread's `leave` waited for 2 s behind a cut. From 0.2 s on, another thread's sends to its neighbour failed with `closed`, 824 of them. Then 29 more of that context succeeded, and the neighbour's wildcards received them with no error or event. All later ones failed again.
-So a receive skipped messages, which promise 2 forbids. The sender had an error for each, so a program that stops sending at `closed` is not hurt. The cause is unknown.
+So a receive skipped messages, which promise 2 forbids. The sender had an error for each, so a program that stops sending at `closed` is not hurt. Over 50 small jobs that only sent did not show it.
+[Its page](bugs/leaving/send-succeeds-after-closed-during-a-leave.md) has the cause, which needs reads too, and the fix.
 
 ### The check's own mistakes
 
