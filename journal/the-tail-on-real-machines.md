@@ -116,3 +116,59 @@ These questions were written down before the machines were borrowed. Each needs 
 |---|---|
 | Where does the step's time go in the final code, and is it quicker than 39119017's on the same machines in the same minutes? | The two earlier runs had different hosts, so they showed no gain. |
 | Does a team of 440 machines, at full traffic, outlive a tenth that freeze at once? How long is the pause, and does the job end with the status 0? | Only one machine has been lost at this size. One host can't run 4,000 ranks under load. |
+
+This is b3a0fad1, with eight ranks on each machine and `--scale 0.05 --sleep-compute`. 39119017 had a patch that makes its ranks sleep in the same way. It took 254 core-hours, of which the start took 97. No run had an error.
+
+### The step is no quicker than 39119017's
+
+| Median and worst of ten steps, ms, in turn | Seed 5101 | 5102 | 5103 |
+|---|---|---|---|
+| The final code | 1,011 and 1,844 | 1,316 and 1,722 | 1,002 and 1,518 |
+| 39119017 | 1,229 and 1,602 | 956 and 1,698 | 1,025 and 1,461 |
+
+The runs differ by more than the versions do. That is to be expected: ranks that sleep have no cores to exchange, and a job without spares has no machine to change to.
+
+| ms: half of the machines, 90% and the last | Seed 5101 | 5102 | 5103 | Reads from any rank, 6 steps |
+|---|---|---|---|---|
+| **The step** | **1,011** | **1,316** | **1,002** | **2,112** (worst 4,168) |
+| The limit: the compute and three hops. The busiest link's 70 MB are not counted. | 403 | 403 | 403 | 403 |
+| Left the barrier | 11, 23, 89 | 10, 25, 90 | 10, 24, 75 | 12, 27, 115 |
+| Computed | 420, 440, 508 | 419, 439, 511 | 417, 436, 504 | 421, 444, 519 |
+| Reads and halos done | 429, 483, 865 | 453, 528, 823 | 432, 487, 717 | 758, 938, 1,515 |
+| Blocks done | 511, 666, 981 | 572, 738, 1,261 | 526, 695, 972 | 926, 1,164, 2,075 |
+| Allreduce done | 989, 995, 1,028 | 1,267, 1,271, 1,317 | 980, 985, 1,009 | 2,092, 2,098, 2,124 |
+| **The long tail** | **327** | **513** | **275** | **790** |
+| The mean rank: computing, and in the library | 400, 5 | 400, 5 | 400, 5 | 400, 5 |
+| waiting for reads, for blocks and for others | 15, 21, 239 | 26, 31, 258 | 13, 24, 241 | 293, 62, 433 |
+| The mean core: interrupts, stolen, on disk | 54, 65, 0 | 75, 75, 0 | 62, 68, 0 | 158, 181, 0 |
+| A machine's CPU time in Orrery's threads | 151 | 138 | 141 | 127 |
+| A read: typical, and the slowest 1% | 7.7, 64 | 8.7, 70 | 8.0, 61 | 20, 216 |
+| A halo | 20, 134 | 21, 146 | 19, 128 | 32, 305 |
+| Why the last tenth were last: a slow machine, blocks, a late receive | 47%, 45%, 7% | 48%, 43%, 7% | 49%, 40%, 10% | 69%, 24%, 2% |
+
+With next to no traffic the step took 484 ms. Through MPI it took 1,546, after a start-up of 7.6 s.
+Reads from any rank again lost no machine, but their step took 2.1 times as long, against a target of 1.5. The median machine was as in the earlier run, and the tail twice as long.
+
+**What stands in the way is the blocks' tail.** The last rank waits 510 to 690 ms longer for blocks than the median one, and in each run the worst machine had about 0.7 of its two cores stolen, which also carry the tunnel.
+A block has one sender and one receiver, so no runtime can route it round either. Only replacing the machine helps.
+
+### A tenth of the machines freeze at once
+
+`orrery bench tail --state-mb 8` ran 50 steps on 440 machines with 60 spares. After 50 s, all the job's processes on 50 machines were stopped at the same instant by their clocks, and killed 30 s later. Their kernels went on answering.
+
+| | Every tenth machine | 50 drawn at random |
+|---|---|---|
+| Working machines among them | 44 | 46 |
+| The survivors' agents gave one up after: the first, the median and the last, s | 3.38, 4.18, 4.31 | 3.38, 3.72, 4.28 |
+| Live machines given up | 0 | 0 |
+| From the fault to the next generation, s | 5.3 | 5.0 |
+| The longest that a rank took from its error until all had their state, s | 1.91 | 1.60 |
+| Survivors that ended with the status 0 | 450 of 450 | 450 of 450 |
+| Other changes, of slow machines | 4, of 15 machines | 1, of 8 |
+| Their pauses, s | 1.01 to 1.97 | 1.04 |
+| Median step, ms | 1,070 | 902 |
+
+Every restored state and every byte was checked. The times of the losses are those of the agents' log lines, of which there is one for each link. The ranks' own errors were not recorded.
+With three copies in sets of three machines, about one random tenth in seven takes a whole set, by arithmetic. Then only a checkpoint on disk helps. `rerun` was not tried at this size.
+
+Gathering the changes of slow machines for some multiple of the last pause was considered again, and not built. By the judge's own rule a machine costs a quarter of the job's time, which repays a pause of 1.5 s within 6 s. The trouble is that another machine is slow by then.
