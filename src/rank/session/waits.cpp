@@ -127,7 +127,13 @@ bool Waits::give_way(const std::function<bool()>& holds, Instant now) {
   constexpr Duration loan_for_slices = 50us;
   const unsigned core = ::sched_getcpu();
   if (board_.can_borrow(core) && !board_.is_contended(core, now)) {
-    if (!board_.has_busy_lanes(now) || reports_.has_transfers()) return false;
+    if (!board_.has_busy_lanes(now)) {
+      // The agent needs nothing, but another thread of the rank may share this core.
+      test_policy.note_hit();
+      std::this_thread::yield();
+      return true;
+    }
+    if (reports_.has_transfers()) return false;
     const std::uint64_t news = progress_.news();
     const CoreOffer offer(channel_.waiting_cores);
     sleep_unless([&] { return holds() || progress_.news() != news; }, loan_for_slices, true);
