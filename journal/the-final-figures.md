@@ -1,6 +1,7 @@
 # The final figures, and what stands in the way
 
 [The page of results](../docs/results.md) has the tables of b3a0fad1, beside 39119017 and Open MPI. This page holds them against the aims. Two small fixes came later: a leaver's sends, and [a testing thread's yield](#galaxy-codes).
+On another quiet machine, in three alternating runs, the full step took 519 to 535 ms without those and 508 to 530 with them, and the short one 16.4 to 16.8 and 15.7 to 16.5.
 
 ## The step
 
@@ -66,7 +67,7 @@ These are single runs of the cases that first showed each cost, on eight cores. 
 | A team of 128 x 8 forms in 5 s | Never | **Met:** 2.0 s | |
 | From the error to the next step in 2 s, on 500 machines | 6.4 s | [1.6 and 1.9 s](the-tail-on-real-machines.md#a-tenth-of-the-machines-freeze-at-once) until all have their state, after the loss of 50 | |
 | 0.3 MB for an `MPI_Comm_dup` at 8 x 128 | 6.6 MB | **Met:** under 0.1 | |
-| 3 MB for `MPI_Win_create` and `lock_all` at 512 ranks | 111 MB | 2.2 and 38.8 MB | [Smaller jobs need far less](lock-all-in-batches.md), and this one was not traced. |
+| 3 MB for `MPI_Win_create` and `lock_all` at 512 ranks | 111 MB | 2.2 and 38.8 MB | The same job [needed 0.6 MB on 32 cores](lock-all-in-batches.md). The rest may be the heartbeats and retries of 64 agents on eight, which was not traced. |
 | A finished job exits with 0 | 750 machines gave 1 | 500 machines gave 0. With 750, live machines were lost, and the job ended with 137. | [Agents that are starved](slow-agents-and-dead-paths.md) for over 3 s look dead. |
 
 ## The structure

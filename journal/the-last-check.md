@@ -91,6 +91,12 @@ All were in the new workload `threads`, and were mended before the last run. No 
 - Its rules took a send for late while it waited for its receive, and took the start of a post for its whole time, though another thread acknowledges.
 - They demanded errors of receives between idle ranks, on a path that loses only large packets. Those are now counted apart, and the last run had none. Sends and reads are still judged there.
 
+A second reader found these as strict as before, but for three:
+
+- **The excuse for large packets is too wide.** It covers every receive on such a path, and not only those of idle pairs. The last run never used it.
+- **Acknowledging each event before taking the next is legal,** so that workload should come back, or its failure be explained.
+- **The run with engines of one rank was right** by the manual of the time, which now has that limit.
+
 ## Not covered
 
 - **The stand-in's loss amid a change of machines.** None of the six seeds drew it. One earlier trial held, in which it was cut off.
