@@ -254,6 +254,10 @@ TEST_F(FaultOfStripes, LostAgent) {
     job().acknowledge(event);
     is_back = event.rank == self && event.change != PeerChange::lost;
   }
+  // As above, the loss may have caught a buffer-only send.
+  if (const auto flushed = job().flush(5s); !flushed) {
+    EXPECT_EQ(flushed.error().cause, Cause::agent_lost);
+  }
 }
 
 }  // namespace
