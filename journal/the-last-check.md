@@ -97,6 +97,13 @@ A second reader found these as strict as before, but for three:
 - **Acknowledging each event before taking the next is legal,** so that workload should come back, or its failure be explained.
 - **The run with engines of one rank was right** by the manual of the time, which now has that limit.
 
+## The fault plans
+
+The jobs of `make faults` ran on 2b610252, in two parts on 16 and 18 cores, while builds and benchmarks used the other cores. So the host was not quiet. Time ran out before `full/bulk-unchecked`, `collectives/collectives-67x2`, `strained/collectives-9x2`, `wide/wide`.
+
+The other 127 jobs had 996 faults and no violation. But 1,334 transfers in 18 jobs were late, 962 of them in `overload`, which is [an open bug](bugs/progress/transfers-are-late-at-full-load.md).
+The worst took 4.5 times its bound, on an emulated card. Whether the load explains the rest was not shown.
+
 ## Not covered
 
 - **The stand-in's loss amid a change of machines.** None of the six seeds drew it. One earlier trial held, in which it was cut off.
